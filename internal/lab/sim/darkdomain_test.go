@@ -138,3 +138,25 @@ func TestStoryANewTableServesThoughANodeHasJustRestartedBesideADarkDomain(t *tes
 		st.expect("the table started", func() bool { return st.cellControllers[0].core.Serves("new") })
 	})
 }
+
+// The node that was away gets its first replicas as snapshots. In every other telling it has restarted, and needs a vouch.
+func TestStoryANodeThatMissedATablesStartStandsInForOneThatDies(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		away := st.besides(st.cellLeader())[0]
+		cut := st.network.isolate(away)
+		st.wait(5 * time.Second)
+		st.watchNewTable(3)
+		st.write()
+		st.wait(time.Second)
+		st.besides(away)[0].cutPower()
+		st.wait(time.Second)
+		if st.telling%2 == 1 {
+			away.cutPower()
+			away.start()
+			away.vouchForDisk()
+		}
+		st.network.reconnect(cut)
+		st.read()
+		st.serveEverywhere()
+	})
+}

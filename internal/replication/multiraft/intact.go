@@ -9,16 +9,28 @@ import (
 
 // This file has the ways in which a node can know that a replica's disk is intact. See package rejoin.
 
-// isFirstHolder reports whether no process of this node can have taken part in a range that has yet to start. That is so
-// if it was laid out while the map named this process, because whoever has such a map reads nothing from the node's
-// earlier ones. See journal/5360.
+// namedSince returns the version from which a map has named this process as its node's latest, if it does.
+func (h *Host) namedSince(m *cell.Map) (version uint64, named bool) {
+	own, ok := m.Node(h.config.Self)
+	return own.BootSince, ok && own.Boot == h.config.Boot && own.BootSince <= m.Version
+}
+
+// isFirstHolder reports whether no process of this node can have taken part in a range. That is so if its table was laid
+// out while the map named this process, because whoever has such a map reads nothing from the node's earlier ones.
+// See journal/5360.
 func (h *Host) isFirstHolder(r cell.Range) bool {
-	if _, held := h.roster.ended[r.ID]; held || h.confirmed == nil {
+	if _, held := h.roster.ended[r.ID]; held || h.firstNamedIn == nil {
 		return false
 	}
-	own, _ := h.confirmed.Node(h.config.Self)
+	since, named := h.namedSince(h.confirmed)
+	if first, _ := h.namedSince(h.firstNamedIn); !named || since != first {
+		return false // It has been replaced, or the two maps are from different histories.
+	}
+	if _, hadTable := h.firstNamedIn.TableByID(r.Bounds.Table); !hadTable {
+		return true
+	}
 	p, _ := h.confirmed.RangeAt(r.Bounds) // Its row does not change until it starts.
-	return p.ID == r.ID && !p.Started && own.Boot == h.config.Boot && own.BootSince < p.Changed
+	return p.ID == r.ID && !p.Started && since < p.Changed
 }
 
 // Seal withdraws the node, at the end of a planned stop. Once the log is synced, it calls save with what the node's next
@@ -59,7 +71,7 @@ func (h *Host) followVouch() {
 		return
 	}
 	for _, s := range h.roster.seats {
-		if _, hadAnother := h.roster.ended[s.Range().ID]; !s.Sound() && !s.installed && !hadAnother {
+		if _, hadAnother := h.roster.ended[s.Range().ID]; !s.Sound() && !hadAnother {
 			s.SetIntact()
 			s.wake = 0
 		}

@@ -32,8 +32,6 @@ type seat struct {
 	wake  time.Duration
 	shed  shedding
 
-	installed bool // It came as a snapshot, perhaps in place of a replica that was erased.
-
 	checkpoint checkpointName // See checkpointID.
 	lostTable  cell.Table     // If it is an orphan.
 }
