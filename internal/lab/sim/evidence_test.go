@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,6 +20,36 @@ func (l *orderLog) answerTo(to fleet.Copy, cmd kv.Command) kv.Result {
 	l.send(to, cmd, func(r kv.Result) { result, answered = r, true })
 	l.until(10*time.Second, func() bool { return answered })
 	return result
+}
+
+func TestStoryARepeatWhoseAnswerIsGoneStillWaitsForTheStandby(t *testing.T) {
+	settings := plainFleet()
+	settings.cells, settings.retryWindow = 2, 6*time.Second
+	tellOfOrders(t, settings, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("first") // A new range opens only once its standby has answered.
+		l.routes.cut(l.routes.bothWays(home, standby))
+		cmd := kv.Command{ID: kv.ParseRequestID("order-7")}
+		for line := range 40 {
+			cmd.Ops = append(cmd.Ops, kv.Op{Kind: kv.Add, Key: fmt.Append(nil, watchedOrder, line), By: 1 << 40})
+		}
+		l.must(l.answerTo(l.watched().Home, cmd).Code == kv.OK, "the home refused the order")
+		l.await("dropping the answer", func() error {
+			l.place(watchedOrder+"other", false)
+			if code := l.answerTo(l.watched().Home, cmd).Code; code != kv.TooOld {
+				return fmt.Errorf("a repeat ends in %v", code)
+			}
+			return nil
+		})
+		cmd.WaitRemote = true
+		alone := l.answerTo(l.watched().Home, cmd)
+		l.must(alone.Code == kv.Interrupted, "while the standby lacks the order, the repeat ended in %+v", alone)
+
+		l.heal()
+		l.wait(3 * time.Second)
+		copied := l.answerTo(l.watched().Home, cmd)
+		l.must(copied.Code == kv.TooOld && copied.Duplicate, "once the standby has it, the repeat ended in %+v", copied)
+	})
 }
 
 func TestStoryARepeatThatWaitsForAStandbyIsNotConfirmedWithoutOne(t *testing.T) {
