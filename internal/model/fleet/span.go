@@ -154,6 +154,10 @@ type RetiredCopy struct {
 	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
 	Uncertain bool `json:"uncertain,omitempty"`
 
+	// Doubted says that the span has gone on from older data since the failover. The Cut then no longer shows what the home
+	// has, so a salvage compares the rows from before it too.
+	Doubted bool `json:"doubted,omitempty"`
+
 	// A Stray was the home in a history that the directory forgot or gave up, and has no new home.
 	// All that it wrote was dropped. A copy that a failover replaced becomes one too, and keeps its new home and its Cut,
 	// if it is restored to before it had that new home. In either case a salvage reads its rows, and not its backlog.

@@ -63,6 +63,9 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
 	if s.Epoch != d.Map.Spans[i].Epoch && s.Handover == 0 {
 		s.LossEpoch = s.Epoch // Only a move hands over every write.
+		if old := d.Map.Spans[i]; s.Home == old.Home && (d.wentBack(old) || d.lostPromotion(old) || d.belowMark(old)) {
+			s = withDoubtedCuts(s)
+		}
 	}
 	s.Holders = d.Map.HoldersOf(s)
 	if old := d.Map.Spans[i]; old.Standby != nil || old.Epoch != s.Epoch {

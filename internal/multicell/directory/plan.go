@@ -131,12 +131,25 @@ func awaitsCut(s fleet.Span) bool {
 	return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return !r.CutKnown })
 }
 
+// withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far.
+// See journal/5401-a-cut-off-outlived-the-disks-that-it-described.md.
+func withDoubtedCuts(s fleet.Span) fleet.Span {
+	s.RetiredCopies = slices.Clone(s.RetiredCopies)
+	for i, r := range s.RetiredCopies {
+		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown
+	}
+	return s
+}
+
 // recordCuts writes down where a new home's history parts from each old home's.
 func (d *draft) recordCuts(s fleet.Span) {
 	cuts, news := d.account(s, s.Home.Cell).Cuts, false
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
 		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
+			if cut.Uncertain || r.NewHome.Backfill && cut.At == 0 {
+				s = withDoubtedCuts(s)
+			}
 			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
 			s.RetiredCopies[i].Uncertain = cut.Uncertain
 			s.RetiredCopies[i].CutKnown, news = true, true

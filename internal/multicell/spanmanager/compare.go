@@ -53,10 +53,13 @@ func askRanges(t *actor.Task, c fleet.Copy, keys []eval.ListedKey, about func([]
 	return found, true
 }
 
-// withoutKept takes out of a retired standby's rows those that its home has had. The map's record of the loss may
+// withoutKept takes out of a retired copy's rows those that its home has had. The map's record of the loss may
 // describe other disks than the home has now, so a row goes only if the home agrees. It reports whether the home answered.
 func withoutKept(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite) (_ []fleet.DroppedWrite, ok bool) {
-	recorded := fleet.Cut{At: kv.MaxTimestamp, BoundaryEntries: w.BoundaryEntries}
+	recorded := fleet.Cut{At: w.Cut, BoundaryEntries: w.BoundaryEntries}
+	if w.Ahead {
+		recorded.At = kv.MaxTimestamp
+	}
 	var asked []eval.ListedKey
 	kept := map[string]bool{}
 	for _, row := range rows {
@@ -123,7 +126,7 @@ func (w retiredPart) describeDelete(k eval.ListedKey) (deleted fleet.DroppedWrit
 	deleted = fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: k.Version + 1, Epoch: w.Epoch}
 	i := slices.IndexFunc(w.BoundaryEntries, func(s fleet.BoundaryEntry) bool { return s.ShowsDelete(k.Position, k.Version) })
 	// Until a copy has been checked, its boundary entries do not say which leaders it has seen.
-	if i < 0 || !w.Ahead || w.Unchecked != 0 || k.Inherited {
+	if i < 0 || !w.Ahead || w.Unchecked != 0 || k.Doubtful {
 		return deleted, false
 	}
 	deleted.Version = max(deleted.Version, w.BoundaryEntries[i].From)

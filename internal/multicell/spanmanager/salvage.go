@@ -117,13 +117,13 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	}
 	var answer eval.Salvaged
 	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: cursor.Place, NewHome: w.NewHome.Table}
-	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.newHomeMayLackEarlierEpochs()
+	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.Doubted || w.newHomeMayLackEarlierEpochs()
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, w.errNotRetired()
 	}
 	compares := w.CutKnown && !w.Whole && !(w.Table == cursor.Table && cursor.NoHome)
-	if w.Ahead && compares {
+	if (w.Ahead || w.Doubted) && compares {
 		if answer.Writes, compares = withoutKept(t, w, answer.Writes); !compares && !cursor.AllowUncertain {
 			return page, w.errNoHome()
 		}

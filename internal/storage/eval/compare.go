@@ -44,8 +44,9 @@ type ListedKey struct {
 	Key      []byte
 	Version  kv.Version
 
-	// Inherited, from ListKeys, says that the retired copy may have followed other disks than those which had this version.
-	Inherited bool `json:",omitempty"`
+	// Doubtful says that the retired copy may never have had this version: it may have followed other disks than those which
+	// had it, or has itself gone back.
+	Doubtful bool `json:",omitempty"`
 }
 
 // KeyList answers FindRows, ListKeys and FindKeys.
@@ -102,7 +103,7 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 			continue
 		}
 		inherited := mayBeAdopted || span.Gaps.inherited(c.Row.Version, l.Retired)
-		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Inherited: inherited})
+		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Doubtful: inherited})
 	}
 	return answer, err
 }
@@ -111,10 +112,13 @@ func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
 	span := &e.batch.Meta.Span
 	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
 	for _, k := range f.Keys {
-		// A range that has gone back takes no more shipments, so it has had every version up to its own Through.
-		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > span.Through && !f.AnyVersion {
+		// A range that has gone back takes no more shipments, so it has had every version up to its own Through. If it went
+		// back to when it was the home, it has had later ones too, and does not know which.
+		beyond := k.Version > span.Through
+		if !e.bounds.Contains(e.bounds.Table, k.Position) || beyond && !span.Incomplete && !f.AnyVersion {
 			continue
 		}
+		k.Doubtful = k.Doubtful || beyond
 		_, found, err := e.view.row(k.Position, k.Key)
 		if err != nil {
 			return answer, err
