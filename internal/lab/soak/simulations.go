@@ -35,6 +35,7 @@ var simulations = []simulation{
 	{"adoption-simulation", "TestAdoptionInFleetSeeds", 3},
 	{"rival-simulation", "TestRivalSeeds", 5},
 	{"restore-simulation", "TestRestoreSeeds", 3},
+	{"hasty-operator-simulation", "TestHastyOperatorSeeds", 5},
 	{"recovery-simulation", "TestRecoverySeeds", 4},
 	{"reunion-simulation", "TestReunionSeeds", 10},
 	{"former-voter-simulation", "TestOldFormerVoterSeeds", 10},

@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// receipts record acknowledged writes, and judge a fleet in which any number of cells may lose data. A write is excused
+// only if a change of disks took its last copy. Any other must be at its home in the end, or have been listed by a salvage.
+type receipts struct {
+	*orderLog
+	all    []*receipt
+	held   map[*site]holdings // As of each cell's last census.
+	listed map[listing]bool
+}
+
+// A receipt is for a key that is written once.
+type receipt struct {
+	table, key string
+	position   keyspace.Position
+	// deletes is a key that the same transaction deleted, or "". A copy that has key must have had that delete.
+	deletes string
+	home    fleet.Copy
+	epoch   uint64
+	acked   time.Duration
+	waited  bool
+	excused bool
+}
+
+func (r *receipt) String() string {
+	return fmt.Sprintf("%q (at %04x), which %v acknowledged at %v in epoch %d", r.key, r.position>>48, r.home, r.acked, r.epoch)
+}
+
+// holdings say which of a cell's copies have each write.
+type holdings map[*receipt][]fleet.Copy
+
+// A listing is one line of a salvage.
+type listing struct {
+	key     string
+	deleted bool
+}
+
+func newReceipts(g *globe) *receipts {
+	return &receipts{orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}}
+}
+
+func (rs *receipts) spanFor(r *receipt) fleet.Span {
+	spans := rs.chronicle.Map.Spans
+	return spans[slices.IndexFunc(spans, func(s fleet.Span) bool {
+		return s.Table == r.table && s.First <= r.position && r.position <= s.Last
+	})]
+}
+
+// keepShopping fills baskets, and later turns each into an order, which deletes it.
+func (rs *receipts) keepShopping(mean time.Duration) {
+	count := 0
+	rs.every(mean, func() bool {
+		count++
+		table, tag := pick(rs.dice, fleet.OfUsers(rs.chronicle.Map.Spans)...).Table, fmt.Sprintf("{%d}", count)
+		basket := kv.Op{Kind: kv.Put, Key: []byte(tag + "basket"), Value: make([]byte, rs.settings.padding)}
+		rs.write(&receipt{table: table, key: tag + "visit"}, basket, func() {
+			rs.after(rs.around(100*ms, time.Minute), func() {
+				order := &receipt{table: table, key: tag + "order", deletes: string(basket.Key)}
+				rs.write(order, kv.Op{Kind: kv.Delete, Key: basket.Key}, func() {})
+			})
+		})
+		if len(rs.all) > 0 {
+			rs.readInOwnEpoch(pick(rs.dice, rs.all...))
+		}
+		return !rs.quiet
+	})
+}
+
+// write sends one transaction, of an operation and the receipt's key.
+func (rs *receipts) write(r *receipt, op kv.Op, acknowledged func()) {
+	if rs.quiet {
+		return
+	}
+	r.position = keyspace.PositionOf([]byte(r.key))
+	r.home, r.waited = rs.spanFor(r).Home, rs.chance(0.3)
+	cmd := kv.Command{Ops: []kv.Op{op, {Kind: kv.Put, Key: []byte(r.key), Value: []byte(r.key)}}, WaitRemote: r.waited}
+	rs.send(r.home, cmd, func(result kv.Result) {
+		if result.Code == kv.OK {
+			r.acked, r.epoch = rs.now, result.Epoch
+			rs.all = append(rs.all, r)
+			acknowledged()
+		}
+	})
+}
+
+// keepSubmitting submits jobs with no tasks. The receipt for each is its row in the jobs' table.
+func (rs *receipts) keepSubmitting(mean time.Duration) {
+	rs.every(mean, func() bool {
+		spec := rs.owners.plainService(cell.PoolCheckout, 0).Spec
+		req := adminapi.SubmitRequest{Spec: spec, RequestID: spec.Name}
+		call(rs.owners.home(spec.Name), scheduler.MethodSubmit, req, time.Second, func(accepted adminapi.Acceptance, err error) {
+			if err == nil && accepted.Standby != "" {
+				rs.noteJob(spec.Name)
+			}
+		})
+		return !rs.quiet
+	})
+}
+
+func (rs *receipts) noteJob(name string) {
+	shard := engine.ShardOf(name)
+	r := &receipt{table: fleet.JobsTable, key: shard.Tag() + "/" + name, position: shard.Position(), acked: rs.now}
+	r.home, r.epoch = rs.spanFor(r).Home, uint64(rs.spanFor(r).Epoch)
+	rs.all = append(rs.all, r)
+}
+
+// lookAtHome calls missing if the present home answers that it lacks a write.
+func (rs *receipts) lookAtHome(r *receipt, missing func(epoch uint64)) {
+	rs.send(rs.spanFor(r).Home, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: []byte(r.key)}}}, func(result kv.Result) {
+		if result.Code == kv.OK && !result.Items[0].Found {
+			missing(result.Epoch)
+		}
+	})
+}
+
+// readInOwnEpoch fails if a home goes on in its epoch, or an earlier one, without a write that had waited for its standby.
+func (rs *receipts) readInOwnEpoch(r *receipt) {
+	rs.lookAtHome(r, func(epoch uint64) {
+		if r.waited && !r.excused && epoch <= r.epoch {
+			rs.failf("an old answer: in epoch %d, a home lacks %v", epoch, r)
+		}
+	})
+}
+
+// census reads which writes a cell's stores have. For a cell that is down, it returns what it last found.
+func (rs *receipts) census(s *site) holdings {
+	running := s.those((*machine).up)
+	if len(running) == 0 {
+		return rs.held[s]
+	}
+	rs.held[s] = rs.holdingsOf(running...)
+	return rs.held[s]
+}
+
+func (rs *receipts) holdingsOf(machines ...*machine) holdings {
+	held := holdings{}
+	for _, r := range rs.all {
+		for _, c := range rs.spanFor(r).Copies() {
+			if slices.ContainsFunc(machines, func(m *machine) bool { return m.site.name == c.Cell && rs.stores(m, c, r) }) {
+				held[r] = append(held[r], c)
+			}
+		}
+	}
+	return held
+}
+
+func (rs *receipts) stores(m *machine, c fleet.Copy, r *receipt) bool {
+	_, found, err := m.process.store.Row(c.Table, r.position, []byte(r.key))
+	rs.must(err == nil, "%v cannot read its store: %v", m, err)
+	return found
+}
+
+// changeDisks notes that a cell is about to have only some writes left, and excuses those that no copy in the map then has.
+func (rs *receipts) changeDisks(changed *site, left holdings) {
+	for _, s := range rs.cellsBesides(changed) {
+		rs.census(s)
+	}
+	rs.held[changed] = left
+	for _, r := range rs.all {
+		r.excused = r.excused || !slices.ContainsFunc(rs.spanFor(r).Copies(), func(c fleet.Copy) bool {
+			return slices.Contains(rs.held[rs.site(c.Cell)][r], c)
+		})
+	}
+}
+
+func (rs *receipts) noteSalvage(page fleet.SalvagePage) {
+	for _, w := range page.Writes {
+		rs.listed[listing{string(w.Key), w.Deleted}] = true
+	}
+	for _, w := range page.MaybeDeleted {
+		rs.listed[listing{string(w.Key), true}] = true
+	}
+}
+
+// mustBeServedOrListed is the last check. The fleet must have settled, and every cell must have been salvaged.
+func (rs *receipts) mustBeServedOrListed() {
+	homes := map[fleet.SpanID]map[string]string{}
+	for _, s := range rs.chronicle.Map.Spans {
+		homes[s.ID] = rs.rows(s, s.Home)
+	}
+	for _, r := range rs.all {
+		if _, served := homes[rs.spanFor(r).ID][r.key]; !served && !r.excused {
+			rs.must(rs.listed[listing{r.key, false}], "a lost write: no home has, and no salvage listed, %v", r)
+			rs.tally[lostWriteListed]++
+		}
+	}
+	for _, r := range rs.all {
+		if _, served := homes[rs.spanFor(r).ID][r.deletes]; served && !r.excused {
+			rs.must(rs.listed[listing{r.deletes, true}], "a lost delete: %s is back, and no salvage listed its delete by %v", r.deletes, r)
+			rs.tally[lostDeleteListed]++
+		}
+	}
+}
