@@ -1,8 +1,10 @@
-# A restored old home listed no deletes
+# An old home listed none of its own deletes
 
 **Bug:** hasty-1, found by [the random recovery runs](5400-random-steps-of-recovery.md). It has not been shown on real processes.
 
-After a drain, both cells were restored to before it, and the old home's disks were the later ones. The new home was adopted. The salvage listed the lost writes, but not a lost delete.
+After a drain, the new home was restored to before it, and adopted. The old home's salvage listed the lost writes, but not a lost delete.
 
-A kept standby lists a delete only for versions up to the last that it was sent. This one had gone back to when it was the home, so it had been sent none.
-It now lists every key that only the home has, as `maybe_deleted`. `TestStoryAnOldHomeListsTheDeleteThatItsRestoredSuccessorLacks` shows it.
+A kept standby listed a delete only for versions up to the last that it had been sent. An old home has written later ones itself. That matters if it has been sent nothing since the move, or is restored to before it.
+It now goes by its last write too, and lists those keys as `maybe_deleted`. Our first fix covered only the restored old home, and the next 200 seeds found the other case.
+
+`TestStoryAnOldHomeListsTheDeleteThatItsRestoredSuccessorLacks` shows both.

@@ -111,9 +111,10 @@ func (rs *receipts) keepSubmitting(mean time.Duration) {
 	})
 }
 
+func jobKey(name string) string { return engine.ShardOf(name).Tag() + "/" + name }
+
 func (rs *receipts) noteJob(name string) {
-	shard := engine.ShardOf(name)
-	r := &receipt{table: fleet.JobsTable, key: shard.Tag() + "/" + name, position: shard.Position(), acked: rs.now}
+	r := &receipt{table: fleet.JobsTable, key: jobKey(name), position: engine.ShardOf(name).Position(), acked: rs.now}
 	r.home, r.epoch = rs.spanFor(r).Home, uint64(rs.spanFor(r).Epoch)
 	rs.all = append(rs.all, r)
 }

@@ -1,35 +1,71 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// In these, a span has changed its home, and both cells go back to before that. The old home's disks are the later ones.
+// In these, a span has changed its home, and the new home goes back to before that.
 
 func TestStoryAnOldHomeListsTheDeleteThatItsRestoredSuccessorLacks(t *testing.T) {
-	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
-		l.victim = standby
-		l.placeAndWait("1")
-		restoreSuccessor := standby.prepareRestore()
-		l.deleteAndWait(watchedOrder + "1")
-		restoreOldHome := home.prepareRestore()
-		l.drain(home)
-		l.wait(2 * time.Second)
-		restoreSuccessor()
-		l.wait(pick(l.dice, 0, 5*time.Second))
-		restoreOldHome()
-		l.wait(10 * time.Second)
-		l.settle()
+	for name, restored := range map[string]bool{"it has been sent nothing since": false, "it is restored to when it was the home": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = standby
+				l.placeAndWait("1")
+				restoreSuccessor := standby.prepareRestore()
+				l.deleteAndWait(watchedOrder + "1")
+				restoreOldHome, successor := home.prepareRestore(), l.watched().Standby.Table
+				l.routes.detained = func(p *rangeCall) bool { return !restored && p.cmd.Table == successor && pullIn(&p.cmd) != nil }
+				l.drain(home)
+				l.wait(2 * time.Second)
+				if restoreSuccessor(); restored {
+					l.wait(pick(l.dice, 0, 5*time.Second))
+					restoreOldHome()
+				}
+				l.routes.detained = nil
+				l.wait(10 * time.Second)
+				l.settle()
 
-		isTheDelete := func(w fleet.DroppedWrite) bool { return string(w.Key) == watchedOrder+"1" && w.Deleted }
-		listed := slices.ContainsFunc(l.salvagePages(home), func(page fleet.SalvagePage) bool {
-			return slices.ContainsFunc(slices.Concat(page.Writes, page.MaybeDeleted), isTheDelete)
+				isTheDelete := func(w fleet.DroppedWrite) bool { return string(w.Key) == watchedOrder+"1" && w.Deleted }
+				listed := slices.ContainsFunc(l.salvagePages(home), func(page fleet.SalvagePage) bool {
+					return slices.ContainsFunc(slices.Concat(page.Writes, page.MaybeDeleted), isTheDelete)
+				})
+				l.must(listed, "the key is back, and the salvage does not list its delete")
+			})
 		})
-		l.must(listed, "the key is back, and the salvage does not list its delete")
+	}
+}
+
+// The job's standby takes over from a restored home, and is restored itself before it has a standby or a mark.
+func TestStoryAJobIsKeptOrNamedWhenItsRescuerIsRestoredToo(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "hasty-2", Symptom: `finding the job took more than`}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		restoreHome, restoreRescuer := sc.home.prepareRestore(), sc.standby.prepareRestore()
+		sc.acceptJob(service)
+		sc.routes.detained = func(p *rangeCall) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(fleet.MethodStoreMarks)) }
+		restoreHome()
+		sc.expect("an unfinished copy had the job", func() bool {
+			s := sc.jobShard(service)
+			return s.Epoch > 1 && s.Incoming != nil && sc.rows(s, s.Incoming.Copy)[jobKey(service.Spec.Name)] != ""
+		})
+		restoreRescuer()
+		sc.wait(15 * time.Second)
+		reply, _ := ask[adminapi.Adopted](sc.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.standby.name})
+		if !slices.ContainsFunc(reply.Spans, func(s adminapi.SpanStatus) bool { return s.ID == uint32(sc.jobShard(service).ID) }) {
+			sc.mustHaveJob(service)
+		}
 	})
 }
 

@@ -112,13 +112,12 @@ func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
 	span := &e.batch.Meta.Span
 	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
 	for _, k := range f.Keys {
-		// A range that has gone back takes no more shipments, so it has had every version up to its own Through. If it went
-		// back to when it was the home, it has had later ones too, and does not know which.
-		beyond := k.Version > span.Through
-		if !e.bounds.Contains(e.bounds.Table, k.Position) || beyond && !span.Incomplete && !f.AnyVersion {
+		// A range that has gone back takes no more shipments, so it has had every version up to its own Through. If it was
+		// once the home, it may have written and deleted later ones.
+		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > max(span.Through, span.LastWrite) && !f.AnyVersion {
 			continue
 		}
-		k.Doubtful = k.Doubtful || beyond
+		k.Doubtful = k.Doubtful || k.Version > span.Through
 		_, found, err := e.view.row(k.Position, k.Key)
 		if err != nil {
 			return answer, err
