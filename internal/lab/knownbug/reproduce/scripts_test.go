@@ -13,6 +13,7 @@ var scripts = []script{
 	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
 
 	// Crashes, hangs and outages.
+	{command: "restores-2-a-passing-read-fault-empties-ranges-in-a-larger-cell.sh", bug: knownbug.Bug{ID: "restores-2", Symptom: verdict, ByChance: true, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 
@@ -20,6 +21,7 @@ var scripts = []script{
 	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
 
 	// Jobs.
+	{command: "tasks-3-a-new-run-gets-a-revoked-token.sh", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, ByChance: true, Soak: true}},
 
 	// False reports and other broken promises.
 	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
