@@ -24,3 +24,8 @@ The report proposed giving notice before the span moves. That needs a new phase 
 
 A moved task is down for as long as it takes to exit. A task's record has a new optional field, and a release has two new lists and a reply.
 The grace is still cut to a lease if the old cell's scheduler changes during it, because the next cannot read a shard that has left, or if over 8,192 tasks of one shard are slow to exit.
+
+## Not built: moving a service a few tasks at a time
+
+A move still gives all of a span's tasks notice at once. The new home's consent would also let the old home keep some running until their replacements are healthy.
+But stops, updates and `job lookup` would then have to reach a shard that has left, and a new scheduler of the old cell would have to take its leases over.

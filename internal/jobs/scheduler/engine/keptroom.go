@@ -26,6 +26,9 @@ type claim struct {
 
 // NoteClaims takes in the wants that another cell has asked about.
 func (b *Board) NoteClaims(wants []Want) {
+	if b.closedToGuests() { // The room would be kept for tasks that are refused.
+		return
+	}
 	counts := map[Demand]int{}
 	for _, w := range wants[:min(len(wants), maxWants)] {
 		if !w.Ready || !b.couldServe(w.Demand) {

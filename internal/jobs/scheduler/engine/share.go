@@ -154,9 +154,7 @@ func smallestOf(wants []Want) (smallest []Want) {
 func (b *Board) Rooms(wants []Want) []Room {
 	rooms, room := make([]Room, len(wants)), b.roomForGuests()
 	room.dropClaims(func(d Demand) bool { return slices.ContainsFunc(wants, func(w Want) bool { return w.Demand == d }) })
-	// A shard that is given one task of a job has records for all the tasks before that one too.
-	overfull := b.held() >= 2*maxRecords
-	closed := overfull || b.reopening()
+	closed := b.closedToGuests()
 	for i, w := range wants {
 		if !b.couldServe(w.Demand) {
 			continue
@@ -167,6 +165,12 @@ func (b *Board) Rooms(wants []Want) []Room {
 		}
 	}
 	return rooms
+}
+
+func (b *Board) closedToGuests() bool {
+	// A shard that is given one task of a job has records for all the tasks before that one too.
+	overfull := b.held() >= 2*maxRecords
+	return overfull || b.reopening()
 }
 
 // measure counts the nodes that could be lent, and those not yet heard from, unless their peers refuse the job's submitter.

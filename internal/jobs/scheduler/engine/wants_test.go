@@ -63,3 +63,14 @@ func TestTheWantsIncludeTheSmallestOfManySizes(t *testing.T) {
 		t.Errorf("there are %d wants", len(wants))
 	}
 }
+
+func TestACellThatTakesNoGuestsKeepsNoRoomForThem(t *testing.T) {
+	all := job.Resources{CPU: job.Core, Memory: 1 << 30}
+	r := newRig(1, all)
+	r.shard.Submit(specOf("report", cell.PoolBatch, 1))
+	r.shard.held += 2 * maxRecords
+	r.NoteClaims([]Want{{Demand: Demand{Pool: cell.PoolBatch, Needs: all, Priority: 100}, Count: 1, Ready: true}})
+	if r.Place() != 1 {
+		t.Error("its own task was not placed")
+	}
+}
