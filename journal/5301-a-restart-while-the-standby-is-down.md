@@ -29,3 +29,6 @@ A plain `cell adopt` did this at first. But operators repeat that command after 
 **Cost.** The spans begin a new epoch, and are backfilled again.
 
 **Not fixed.** The home still needs an operator, so records-12 stays among the known issues.
+
+An independent test of this change found that the adoption also gives up the copy that a failover needs (cold-2). If the home is lost before a new standby is backfilled, the
+old one can be salvaged but not promoted, and its jobs are gone. That is not fixed. The next thing to try is for `giveUpSpans` to begin the new epoch in the kept copy.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -56,6 +57,28 @@ func TestStoryAFailoverSaysThatARestartedDirectoryStillWaitsForItsCell(t *testin
 		l.mustStayClosed(l.watched().Home)
 		l.sayStopped(standby)
 		l.mustReopen()
+	})
+}
+
+func TestStoryALagLimitWaitsForAStoppedCellThoughAnotherIsForgotten(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		awaitsStandby := func() bool {
+			return slices.ContainsFunc(l.chronicle.Map.Spans, func(s fleet.Span) bool { return s.Home.Cell == home.name && s.AwaitsStandby })
+		}
+		l.insist(directory.MethodCreateTable, adminapi.TableSpec{Name: "limited", Replicas: 3, LagLimit: adminapi.MillisOf(2 * time.Second)})
+		l.wait(10 * time.Second)
+		third := l.cellBesides(home, standby)
+		for _, s := range []*site{third, standby} {
+			s.each((*machine).cutPower)
+			l.failOverAtAnyLoss(s)
+			l.wait(30 * time.Second)
+		}
+		l.sayStopped(standby)
+		l.must(awaitsStandby(), "the scene is not set")
+		l.forget(third)
+		l.wait(2 * time.Second)
+		l.must(awaitsStandby(), "the lag limit was waived")
 	})
 }
 

@@ -30,7 +30,9 @@ Adopt a cell if you restored it on purpose, for example to undo bad writes, or i
 its spans have no standby to go on from.
 
 With --not-restored, it opens a cell that has only restarted, and that waits for a
-standby that is down. That loses nothing, and the standby is not failed over.
+standby that is down. That drops no write, and the standby is not failed over. But
+its copies can no longer be promoted, so until new ones are backfilled, the loss of
+this cell would empty its spans and lose its jobs.
 
 This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 		Example: "  cellstone cell adopt east-1\n  cellstone cell salvage west-1",
@@ -66,6 +68,9 @@ func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
 		fmt.Fprintf(w, "%s had been adopted already, so nothing was changed.\n", outcome.Cell)
 	}
 	fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
+	if len(outcome.KeptIn) > 0 {
+		fmt.Fprintln(w, "The spans cannot be failed over until they have new standbys.")
+	}
 	for _, name := range outcome.KeptIn {
 		fmt.Fprintf(w, "%s keeps any writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)
 	}
