@@ -31,3 +31,14 @@ The first keepalive came after 500 ms. That is also how long a frame may wait fo
 got a frame on a pipe that it never reads, and failed. A second is what clients already allow for a held lookup.
 
 **Cost.** One reading of the clock for each read of a client's socket, at both ends. One more socket for each node that cannot be reached.
+
+**The stall after a real failure** was measured with the drill `failover` on three nodes, before this change and
+[5320](5320-slow-writes-wait-for-their-deadlines.md), and after both. The machine was very busy, so the worst rounds took from 58 to 1,373 ms
+before and from 81 to 489 ms after, and say little. These are the medians, in ms.
+
+| Scene | Before | After |
+| --- | --- | --- |
+| Killed, 12 rounds, with both programs running at once | 66 | 72 |
+| Killed, 3 and 5 rounds, one program after the other | 47, under 25 | 66, 43 |
+| Paused, 3 and 5 rounds | 98, 77 | 98, 75 |
+| Cut off, 3 rounds | 111 | 95 |
