@@ -28,14 +28,16 @@ func TestARangeWithALargeBacklogSplitsOnlyWhereItsSpanHas(t *testing.T) {
 	}
 	now := epoch
 	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
+	free := map[cell.NodeID]uint64{1: 1 << 30, 2: 1 << 30, 3: 1 << 30}
 	splitsInAMinute := func() (at []keyspace.Position) {
 		for end := now.Add(time.Minute); now.Before(end); now = now.Add(time.Second) {
 			for _, id := range nodes {
 				report := controller.Report{Node: id, Version: core.Map().Version}
 				report.StatusReport.Replicas = []cell.ReplicaStatusReport{
 					{Range: m.Ranges[0].Range, Leader: 1, Term: 2},
-					{Range: m.Ranges[1].Range, Leader: 1, Term: 2, Bytes: 1 << 40, LargeBacklog: true},
+					{Range: m.Ranges[1].Range, Leader: 1, Term: 2, Bytes: 1 << 40, LargeBacklog: 160 << 20},
 				}
+				report.StatusReport.Use.FreeBytes = free[id]
 				reply, _ := core.Report(now, report)
 				for _, order := range reply.Orders {
 					if order.Split != nil {
@@ -59,6 +61,11 @@ func TestARangeWithALargeBacklogSplitsOnlyWhereItsSpanHas(t *testing.T) {
 		t.Fatal(err)
 	}
 	core.Commit(now, d)
+	free[3] = 40 << 20
+	if at := splitsInAMinute(); len(at) > 0 {
+		t.Fatal("the range is split, though a node has no room for a copy of its backlog")
+	}
+	free[3] = 1 << 30
 	if at := splitsInAMinute(); !slices.Equal(at, []keyspace.Position{right.First}) {
 		t.Errorf("the span has split at %v, and the range is split at %v", right.First, at)
 	}

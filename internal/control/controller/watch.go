@@ -39,7 +39,7 @@ type watch struct {
 	meter    meter
 	glance   meter // Over a short window, for people to watch. Nothing is decided from it.
 
-	largeBacklog  bool
+	largeBacklog  uint64
 	refusesWrites bool
 	stalled       bool
 }

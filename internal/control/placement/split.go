@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -36,10 +38,10 @@ func (r *round) split(table []Range) (growing bool) {
 		if at, ok := r.seam(rng); ok {
 			// A span waits for this, perhaps to be promoted, so a dead node must not stop it. Nor must a large backlog,
 			// because the range takes no acknowledgment from its standby until it lies within one span.
-			count += r.orderSplit(rng, at, r.canChange(rng) && rng.Settled())
+			count += r.orderSplit(rng, at, r.canChange(rng) && rng.Settled() && r.canCopyBacklog(rng))
 			continue
 		}
-		if rng.LargeBacklog {
+		if rng.LargeBacklog > 0 {
 			continue
 		}
 		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable && !fleet.IsSystem(rng.Bounds.Table)
@@ -52,6 +54,27 @@ func (r *round) split(table []Range) (growing bool) {
 		}
 	}
 	return growing
+}
+
+// canCopyBacklog reports whether a range's live nodes have room for a second copy of its backlog, besides those of the
+// splits under way. A node that runs out of space in a split applies nothing more, for any range.
+func (r *round) canCopyBacklog(rng *Range) bool {
+	return rng.LargeBacklog == 0 || !slices.ContainsFunc(rng.Members(), func(id cell.ReplicaID) bool {
+		n := r.node(id.Node())
+		return n.Health.Live() && (n.DiskFull || n.Room <= rng.LargeBacklog+r.backlogsBeingCopied(n.ID))
+	})
+}
+
+func (r *round) backlogsBeingCopied(node cell.NodeID) (size uint64) {
+	for _, table := range r.tables {
+		for i := range table {
+			_, splitting := r.splits[table[i].ID]
+			if _, holds := table[i].ReplicaOn(node); holds && splitting {
+				size += table[i].LargeBacklog
+			}
+		}
+	}
+	return size
 }
 
 // seam returns where a range of a copy reaches out of one of the copy's parts.

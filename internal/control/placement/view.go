@@ -104,7 +104,7 @@ type Range struct {
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
 
-	LargeBacklog bool // See cell.ReplicaStatusReport.
+	LargeBacklog uint64 // See cell.ReplicaStatusReport.
 }
 
 // A Link joins a voter and a node that is to receive a copy of its range.

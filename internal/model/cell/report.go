@@ -164,8 +164,8 @@ type ReplicaStatusReport struct {
 	// RefusesWrites says that the leader has no majority with disk space.
 	RefusesWrites bool `json:"refuses_writes,omitempty"`
 
-	// LargeBacklog says that the range keeps so much for its standby that a split, which copies it all, would be costly.
-	LargeBacklog bool `json:"large_backlog,omitempty"`
+	// LargeBacklog is the bytes that the range keeps for its standby, if they are costly for a split to copy, or else zero.
+	LargeBacklog uint64 `json:"large_backlog,omitempty"`
 
 	// Stalled says that an entry has been uncommitted for seconds. No request is answered meanwhile.
 	Stalled bool `json:"stalled,omitempty"`

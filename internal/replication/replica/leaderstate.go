@@ -304,7 +304,9 @@ func (t *leaderState) statusReport(s *cell.ReplicaStatusReport) {
 	s.Commands, s.LoadMiddle = t.load.commands, t.load.middle(t.replica.state.Range.Bounds)
 	s.Stalled = t.stalled()
 	s.RefusesWrites = t.full()
-	s.LargeBacklog = t.replica.state.Meta.Span.Backlog.Size() > largeBacklog
+	if size := t.replica.state.Meta.Span.Backlog.Size(); size > largeBacklog {
+		s.LargeBacklog = size
+	}
 	for _, id := range t.replica.state.Range.Members() {
 		if id != t.replica.id && !t.caughtUp(id) {
 			s.Behind = append(s.Behind, id.Node())

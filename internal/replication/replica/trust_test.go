@@ -322,7 +322,7 @@ func TestALargeBacklogHoldsUpNoSplitThatIsOrdered(t *testing.T) {
 		state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1}), meta)
 		leader := replica.New(r.env, state, new(rejoin.Inquiry))
 		r.replicas = append(r.replicas, leader)
-		if r.settle(); !leader.StatusReport().LargeBacklog {
+		if r.settle(); leader.StatusReport().LargeBacklog != 1<<30 {
 			t.Error("the controller is not told of the backlog")
 		}
 		leader.Order(cell.Order{Range: 2, Generation: leader.Range().Generation, Split: &split})
