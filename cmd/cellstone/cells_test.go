@@ -83,9 +83,13 @@ func TestFailOverSalvageAndFailBack(t *testing.T) {
 	sh.eventually("the failover is under way again", underWay)
 	second.end(syscall.SIGKILL)
 	sh.awaitHome(kept, standby, 2)
-	repeat := sh.ok("cell", "failover", "east-1", "--max-loss=1s").has(`{"spans": 2, "repeat": true}`).object()
+	// The restarted directory still renews no span whose standby is in east-1.
+	repeat := sh.run("cell", "failover", "east-1", "--max-loss=1s").exits(4).has(`{"spans": 2, "repeat": true, "awaited": true}`).object()
 	if loss, _ := repeat["possible_loss_ms"].(float64); loss < 8000 {
 		t.Errorf("the repeat understates the possible loss: %v", repeat)
+	}
+	if repeat["opening"] != nil {
+		t.Errorf("the promoted spans do not serve: %v", repeat)
 	}
 	record := repeat["records"].([]any)[0]
 	sh.ok("status").has(`{"failovers": [{"cell": "east-1", "spans": 2, "possible_loss_ms": %v}]}`,
