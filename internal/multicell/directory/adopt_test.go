@@ -34,8 +34,11 @@ func (c *modelCell) close(behind bool) {
 	}
 }
 
-func newPair(t *testing.T) (w *world, home, standby *modelCell) {
+func newPair(t *testing.T) (w *world, home, standby *modelCell) { return foundPair(t, false) }
+
+func foundPair(t *testing.T, jobs bool) (w *world, home, standby *modelCell) {
 	w = newWorld(1, t.Fatalf)
+	w.jobs = jobs
 	t.Cleanup(w.scheduler.Close)
 	home, standby = w.addCell("east-1", 6), w.addCell("west-1", 6)
 	if w.run(2 * time.Second); !w.until(10*time.Minute, w.settled) {
@@ -169,6 +172,27 @@ func TestASecondFailoverWritesOffOnlyTheStandbysThatCannotReachTheirHomes(t *tes
 		w.run(10 * time.Second)
 		if s := w.span(id); s.Epoch != before.Epoch+1 || !slices.Contains(s.Copies(), before.Standby.Copy) {
 			t.Errorf("%s: the span is %+v", name, s)
+		}
+	}
+}
+
+func TestAStandbyThatFollowsAgainCountsBeforeItsFailback(t *testing.T) {
+	for name, fault := range map[string]func(home, standby *modelCell){
+		"it is down for a while": func(_, standby *modelCell) { standby.down = true },
+		"its home goes back":     func(home, _ *modelCell) { home.close(true) },
+	} {
+		w, home, standby := foundPair(t, true)
+		if _, err := perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: standby.name, MaxLoss: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Minute)
+		before := slices.Clone(home.homes)
+		fault(home, standby)
+		w.run(time.Minute)
+		for _, old := range before {
+			if s := w.span(old.ID); s.Home == old.Home && (s.Standby == nil || s.Epoch != old.Epoch) {
+				t.Errorf("%s: with no command, a span of %s went on without its standby: %+v", name, s.Table, s)
+			}
 		}
 	}
 }

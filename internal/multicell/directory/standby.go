@@ -21,16 +21,23 @@ func (d *draft) exposed(s fleet.Span) bool { return s.Standby == nil || d.Notes[
 
 // pardon keeps a standby that was written off, once its cell has been failed back and it is
 // following again. To replace it would burden the new homes, and it would only have to come back.
+// One that has nowhere else to go needs no failback. Otherwise its next outage would pass for the loss that it has outlived.
 func (d *draft) pardon(s fleet.Span) {
 	if n := d.Notes[s.ID]; !n.Condemned || n.To != "" || s.Standby == nil || s.Phase != fleet.Serving || backfillingAgain(s) {
 		return
 	}
 	c, _ := d.Map.Cell(s.Standby.Cell)
-	if st := d.standing(s, *s.Standby); c.Duty == fleet.Active && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() {
+	stays := c.Duty == fleet.Active || s.Incoming == nil && slices.Equal(d.protectors(s), []string{c.Name}) && !d.outOfTouch(s)
+	if st := d.standing(s, *s.Standby); stays && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() {
 		d.amend(s, func(n *note) { n.Condemned = false })
 		s.Incoming = nil
 		d.put(s, "kept its standby")
 	}
+}
+
+// outOfTouch reports whether a span's standby cannot reach its home.
+func (d *draft) outOfTouch(s fleet.Span) bool {
+	return d.awaitsStandby(s) || d.standing(s, *s.Standby).stream.RenewedAgo >= liveFor
 }
 
 // abandoned reports whether a span's standby was written off, and its cell has not been heard of since.
