@@ -20,6 +20,9 @@ Room is counted, in the order of the queue, for exactly the tasks that will take
 - A cell lists first the wants that could leave at once. A task that is not lost cannot, if a standby is silent or its shard's last handoff has waited for 1.5 s. The second case is a relative that the report did not have: with a standby far behind, a large job hid the room by passing one more task each second.
 - A cell remembers those wants for 3 s as claims, and deducts them before it serves a lower priority.
 
+The first version kept room on the first node that had any. An independent test of it (patience-1) showed a small task that kept crashing hold a large one off an empty node.
+Room is now kept where it fits most tightly (`TestRoomIsKeptWhereItLeavesTheMostForLargerTasks`).
+
 ## Options that were not taken
 
 - **Hold the task's old node with an offer.** The node may be draining, the new version may need more, and a higher priority could not take the room.

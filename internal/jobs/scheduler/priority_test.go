@@ -128,3 +128,9 @@ func TestATaskThatEndsWithItsMachineGetsARemoteLease(t *testing.T) {
 	s.runsOfWeb()[0].end(job.Lost, 143, "its machine is shutting down")
 	s.expect(t, "web/0 starts on n1", "pass 500ms", "kill e1", "pass 29s")
 }
+
+func TestRoomIsKeptWhereItLeavesTheMostForLargerTasks(t *testing.T) {
+	s := newStory(t, "found 2 east", "kill e1", "pass 3s", "run name: half, cpu: 0.5, command: [serve]",
+		"run name: flaky, kind: service, cpu: 0.1, command: [fail]", "pass 70s", "restart e1", "pass 1s")
+	s.expect(t, "large/0 starts on e1", "run name: large, cpu: 1, command: [serve]", "pass 1s")
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,11 +100,28 @@ func (s *spareRoom) openTo(d Demand) []candidate {
 	s.kept = slices.DeleteFunc(s.kept, func(w Want) bool {
 		ahead := w.Pool == d.Pool && w.Priority > d.Priority
 		if ahead {
-			fill(s.pools[w.Pool], w.Demand, w.Count)
+			keep(s.pools[w.Pool], w.Demand, w.Count)
 		}
 		return ahead
 	})
 	return s.pools[d.Pool]
+}
+
+// keep is fill for tasks that are not placed yet. It takes the tightest fits first, which leaves the most for larger tasks.
+func keep(candidates []candidate, d Demand, tasks int) {
+	var fitting []int
+	for i := range candidates {
+		if covers(candidates[i].free, d.Needs) {
+			fitting = append(fitting, i)
+		}
+	}
+	slices.SortFunc(fitting, func(i, j int) int {
+		a, b := candidates[i].free, candidates[j].free
+		return cmp.Or(cmp.Compare(a.CPU, b.CPU), cmp.Compare(a.Memory, b.Memory), i-j)
+	})
+	for _, i := range fitting {
+		tasks -= fill(candidates[i:i+1], d, tasks)
+	}
 }
 
 // fill takes the room for some tasks out of the candidates, and returns how many fit.

@@ -46,7 +46,7 @@ func (b *Board) Place() (offers int) {
 			unmet = append(unmet[max(0, len(unmet)+1-maxUnmet):], l.Demand)
 		}
 		if !stuck && b.inRegion(l.Demand) { // Its tasks wait for a timer.
-			fill(open, l.Demand, len(l.tasks))
+			keep(open, l.Demand, len(l.tasks))
 		}
 		b.jams += oneIf(stuck && !l.stuck)
 		l.stuck, lines = stuck, lines[1:]
