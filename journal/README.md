@@ -602,3 +602,49 @@ These entries are about the tests and the costs.
 | [5203](5203-status-advised-a-change-of-disks.md) | Status advised a change of disks that erased writes |
 | [5204](5204-marks-in-the-directory.md) | Marks in the directory: a design that is not built |
 | [5205](5205-two-homes-after-an-adoption.md) | Two homes after an adoption |
+| [5300](5300-a-restored-home-with-no-follower-to-ask.md) | A restored home with no follower to ask served its old disks |
+| [5301](5301-a-restart-while-the-standby-is-down.md) | A home that restarts while its standby is down stays closed |
+| [5302](5302-a-power-cut-beside-a-lost-cell.md) | A power cut beside a lost cell closed the fleet |
+| [5303](5303-an-expired-key-returned-at-a-restored-standby.md) | An expired key returned at a restored standby |
+| [5304](5304-a-stopped-cell-did-not-hold-a-lag-limit.md) | Forgetting one cell ended a lag limit that waited for another |
+| [5320](5320-slow-writes-wait-for-their-deadlines.md) | Writes that took over 2 s all failed, and got other callers refused |
+| [5321](5321-a-slow-link-is-not-a-dead-node.md) | The client took a slow link for a dead node |
+| [5322](5322-a-client-that-had-only-dialed.md) | A client that had only dialed knew no other node |
+| [5323](5323-an-inline-mget-lost-its-deadline.md) | An inline MGET lost its deadline |
+| [5324](5324-deletes-disturbed-other-missing-keys.md) | An MGET of keys that nobody touched was refused as contended |
+| [5340](5340-a-split-and-a-backlog-waited-for-each-other.md) | A split and a backlog waited for each other |
+| [5341](5341-a-forgotten-cell-was-given-standbys.md) | A forgotten cell was given standbys |
+| [5342](5342-a-rebuilt-cell-and-its-span-waited-for-each-other.md) | A rebuilt cell and its span waited for each other |
+| [5343](5343-a-second-failover-did-nothing.md) | A second failover of a cell did nothing |
+| [5344](5344-a-home-stopped-beside-its-standby.md) | A home stopped beside its standby |
+| [5345](5345-two-signers-could-not-reuse-their-names.md) | Two signers could not reuse their names together |
+| [5346](5346-the-last-signer-was-removed-in-silence.md) | The last signer was removed in silence |
+| [5347](5347-a-split-filled-low-disks.md) | A split over a large backlog filled low disks |
+| [5360](5360-a-dark-rack-stopped-every-new-range.md) | A dark rack stopped every new range in its cell |
+| [5361](5361-a-planned-restart-beside-a-dead-node.md) | A planned restart beside a dead node closed its ranges |
+| [5362](5362-a-power-cut-that-one-voter-does-not-survive.md) | A power cut that one voter does not survive |
+| [5363](5363-callers-of-status-stopped-the-controller.md) | Callers of status stopped the controller |
+| [5364](5364-a-voter-left-beside-an-empty-one.md) | A voter left while another was known to be empty |
+| [5365](5365-a-vouch-for-a-damaged-log.md) | A vouch for a damaged log lost writes |
+| [5366](5366-taking-a-store-back-in-a-larger-cell.md) | Taking a store back in a larger cell |
+| [5367](5367-a-node-that-missed-a-tables-start.md) | A node that missed a table's start could not stand in |
+| [5380](5380-room-is-kept-for-a-task-that-waits.md) | Room is kept for a task that waits |
+| [5381](5381-an-update-replaces-what-is-down-first.md) | An update replaces what is down first |
+| [5382](5382-a-backoff-binds-only-the-version-that-failed.md) | A backoff binds only the version that failed |
+| [5383](5383-every-planned-stop-honors-the-grace.md) | Every planned stop honors the grace |
+| [5384](5384-nodes-are-known-by-id.md) | Jobs know a node by its id, and a run by its address |
+| [5385](5385-no-task-is-killed-on-a-figure-that-is-too-high.md) | No task is killed on a figure that is too high |
+| [5386](5386-any-scheduler-repeats-a-delivery.md) | Any scheduler repeats a delivery |
+| [5387](5387-the-metadata-range-leaves-a-voter-with-no-space-for-jobs.md) | The metadata range leaves a voter that has no space for jobs |
+| [5388](5388-an-adopted-task-gets-its-limits-again.md) | An adopted task gets its limits again |
+| [5389](5389-the-queue-goes-task-by-task.md) | The queue goes task by task |
+| [5390](5390-a-late-return-ends-no-newer-loan.md) | A late return ends no newer loan |
+| [5400](5400-random-steps-of-recovery.md) | Random steps of recovery |
+| [5401](5401-a-cut-off-outlived-the-disks-that-it-described.md) | A cut-off outlived the disks that it described |
+| [5402](5402-a-restored-old-home-listed-no-deletes.md) | An old home listed none of its own deletes |
+| [5403](5403-a-standby-that-had-returned-still-counted-as-lost.md) | A standby that had returned still counted as lost |
+| [5410](5410-a-restarted-cell-accepted-a-revoked-token.md) | A restarted cell accepted a revoked token |
+| [5411](5411-a-revocation-that-no-disk-took.md) | A revocation that no disk took |
+| [5412](5412-a-standby-dropped-a-shared-value-early.md) | A standby dropped a shared value early |
+| [5413](5413-scans-pushed-out-each-others-progress.md) | Scans pushed out each other's progress |
+| [5414](5414-a-repeat-was-called-applied-with-no-standby.md) | A repeat was called applied while no standby had it |

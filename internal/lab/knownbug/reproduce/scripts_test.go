@@ -13,6 +13,7 @@ var scripts = []script{
 	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
 
 	// Crashes, hangs and outages.
+	{command: "cold-3-a-mark-closes-the-jobs-of-the-newer-disks.sh", bug: knownbug.Bug{ID: "cold-3", Symptom: verdict, ByChance: true, Soak: true}},
 	{command: "restores-2-a-passing-read-fault-empties-ranges-in-a-larger-cell.sh", bug: knownbug.Bug{ID: "restores-2", Symptom: verdict, ByChance: true, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
@@ -24,6 +25,8 @@ var scripts = []script{
 	{command: "tasks-3-a-new-run-gets-a-revoked-token.sh", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, ByChance: true, Soak: true}},
 
 	// False reports and other broken promises.
+	{command: "cold-4-a-revocation-does-not-name-a-stopped-cell.sh", bug: knownbug.Bug{ID: "cold-4", Symptom: verdict, Soak: true}},
+	{command: "cold-5-the-named-stopped-command-is-refused.sh", bug: knownbug.Bug{ID: "cold-5", Symptom: verdict, Soak: true}},
 	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
 	{command: "tools-4-restore-after-directory-replaced.py", bug: knownbug.Bug{ID: "tools-4", Symptom: verdict, Soak: true}},
 	{command: "tools-3-restore-policy-does-not-fit.py", bug: knownbug.Bug{ID: "tools-3", Symptom: verdict, Soak: true}},
