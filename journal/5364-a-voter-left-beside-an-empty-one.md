@@ -20,6 +20,9 @@ A leader does not leave a joint configuration while a staying voter has said tha
 
 It does not wait for a node that is down or full, nor for over five minutes. Only a settled range can move off a node, so a wait with no limit could itself last for good.
 
+Nor does it wait for a node that does not want the snapshot. The first version did, and `TestStoryATrustedRangeGoesOnWithoutAReplicaThatWasErasedBeforeTheLoss` failed: another replica was in the snapshot's way until the move had ended.
+Giving up after 10 s of failed transfers was still too slow for that story, and would also give up on a node that is only busy. So a receiver now says which it is.
+
 The seed no longer showed the bug, since schedules had shifted. On 8ccf7e51, where it does, it passes with only this change. The story sets the scene directly, and takes the place of the seed's test.
 
 ## The cost

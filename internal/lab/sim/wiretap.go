@@ -152,7 +152,7 @@ func describe(m message.Message) string {
 		text, _ := json.Marshal(m.Notice) // It was JSON a moment ago.
 		return fmt.Sprintf("r%d %s", m.Range, text)
 	}
-	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined"}
+	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined", "unwanted"}
 	text := fmt.Sprintf("snapshot %04x %s", m.Snapshot.Transfer>>48, steps[m.Snapshot.Step])
 	if state := m.Snapshot.State; state != nil {
 		text += fmt.Sprintf(" r%d generation %d at %d/%d", state.Range.ID, state.Range.Generation, state.Term, state.Index)

@@ -209,7 +209,7 @@ func appendSnapshot(b []byte, m *snapshot.Message) []byte {
 }
 
 func readSnapshot(r *codec.Reader) *snapshot.Message {
-	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Declined))), Transfer: r.Word(), Seq: r.Uint()}
+	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Unwanted))), Transfer: r.Word(), Seq: r.Uint()}
 	switch m.Step {
 	case 0:
 		r.Fail()

@@ -289,9 +289,12 @@ func (r *Replica) sendSnapshot(to cell.ReplicaID) {
 }
 
 // SnapshotSent says that a transfer to a replica has ended, well or not.
-func (r *Replica) SnapshotSent(to cell.ReplicaID) {
+func (r *Replica) SnapshotSent(to cell.ReplicaID, unwanted bool) {
 	if r.leaderState == nil {
 		return
+	}
+	if unwanted {
+		r.leaderState.stopAwaitingRefill(to)
 	}
 	// Told of a failure, Raft would offer again without asking, for ever if the
 	// replica declined because it has all that the snapshot holds.

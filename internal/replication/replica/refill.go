@@ -113,6 +113,13 @@ func (t *leaderState) noteEmpty(id cell.ReplicaID) {
 // refillPatience limits awaitsRefill, because only a settled range can move off a node that never takes its snapshot.
 const refillPatience = 5 * time.Minute
 
+// stopAwaitingRefill is for a node that does not want its snapshot. It may go on saying so until this very move has ended.
+func (t *leaderState) stopAwaitingRefill(id cell.ReplicaID) {
+	if _, empty := t.emptySince[id]; empty {
+		t.emptySince[id] = t.replica.now() - refillPatience
+	}
+}
+
 // awaitsRefill reports whether a voter that is to stay is empty, and can be sent a snapshot. If the outgoing voter left
 // meanwhile, one more lost disk would stop the range, where refill could have saved it. See journal/5364.
 func (t *leaderState) awaitsRefill() bool {

@@ -95,6 +95,8 @@ func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 		r.transfers = append(r.transfers, t)
 		delete(r.tooLarge, m.State.Range.ID)
 		r.answer(t, Pull)
+	case i < 0 && m.Step == Offer && r.isFreeFor(m.State) && !r.installer.Wants(m.State):
+		r.node.SendSnapshotMessage(from, &Message{Step: Unwanted, Transfer: m.Transfer})
 	case i < 0:
 		if m.Step == Offer && r.accepts(m.State) && r.sizeOf(m) >= r.room(m.State, m.Needed) {
 			r.tooLarge[m.State.Range.ID] = refusal{size: r.sizeOf(m), until: r.node.Now() + overrunKept}
@@ -106,8 +108,12 @@ func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 }
 
 func (r *Receiver) accepts(state *store.State) bool {
+	return r.isFreeFor(state) && r.installer.Wants(state)
+}
+
+func (r *Receiver) isFreeFor(state *store.State) bool {
 	sameRange := func(t *incoming) bool { return t.state.Range.ID == state.Range.ID }
-	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange) && r.installer.Wants(state)
+	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange)
 }
 
 // fits reports whether the disk has room for an offered snapshot, beside the rest of those that are under way.

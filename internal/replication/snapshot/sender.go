@@ -15,6 +15,8 @@ type Request struct {
 	To     cell.ReplicaID
 	Repair bool // Count it as repair, not as balancing.
 	Needed bool // The range has no majority without that replica.
+
+	Unwanted bool // In a request that has finished: the transfer ended with that step.
 }
 
 // A Sender serves a node's outgoing snapshots, in order, at a bounded rate.
@@ -58,14 +60,15 @@ func (s *Sender) Send(req Request) {
 	}
 }
 
-// Receive takes a Pull, Installed or Declined.
+// Receive takes a Pull, Installed, Declined or Unwanted.
 func (s *Sender) Receive(m *Message) {
 	i := slices.IndexFunc(s.transfers, func(t *outgoing) bool { return t.id == m.Transfer && !t.failed })
 	if i < 0 {
 		return
 	}
 	switch t := s.transfers[i]; {
-	case m.Step == Declined:
+	case m.Step == Declined || m.Step == Unwanted:
+		t.Unwanted = m.Step == Unwanted
 		s.fail(t)
 	case t.busy || t.export == nil:
 	case m.Step == Installed:

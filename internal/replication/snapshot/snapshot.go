@@ -43,6 +43,7 @@ const (
 	LastChunk
 	Installed
 	Declined
+	Unwanted // As Declined, but the receiver would not take it even if it were idle.
 )
 
 // A Message belongs to one transfer.
