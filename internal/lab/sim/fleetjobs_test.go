@@ -286,6 +286,7 @@ func TestStoryAFleetWithExhaustedDisksKeepsItsTasksWithoutWriting(t *testing.T) 
 	tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
 		j := sc.owners.place(service)
 		sc.owners.expectReruns(j, sc.now)
+		sc.expect("the job was accepted", func() bool { return j.Accepted }) // Until then, its owner goes on submitting it.
 		running, sites := j.Running(), append(slices.Clone(sc.cells), sc.directory)
 		for _, s := range sites {
 			s.setSpaceOfStores(multiraft.Exhausted)
