@@ -607,6 +607,7 @@ These entries are about the tests and the costs.
 | [5302](5302-a-power-cut-beside-a-lost-cell.md) | A power cut beside a lost cell closed the fleet |
 | [5303](5303-an-expired-key-returned-at-a-restored-standby.md) | An expired key returned at a restored standby |
 | [5304](5304-a-stopped-cell-did-not-hold-a-lag-limit.md) | Forgetting one cell ended a lag limit that waited for another |
+| [5305](5305-two-oversights-about-a-stopped-cell.md) | Two oversights about a stopped cell |
 | [5320](5320-slow-writes-wait-for-their-deadlines.md) | Writes that took over 2 s all failed, and got other callers refused |
 | [5321](5321-a-slow-link-is-not-a-dead-node.md) | The client took a slow link for a dead node |
 | [5322](5322-a-client-that-had-only-dialed.md) | A client that had only dialed knew no other node |

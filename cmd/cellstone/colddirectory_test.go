@@ -3,6 +3,7 @@
 package main
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,4 +93,25 @@ func TestAFailoverOpensARestartedFleetOnlyIfItsCellHasStopped(t *testing.T) {
 	sh.ok("dev", "kill", "directory", "east-1", "west-1")
 	sh.ok("dev", "restart", "directory", "east-1", "west-1")
 	mustServe()
+}
+
+func TestACellThatLeftSpansBehindIsStoppedAsStatusAdvises(t *testing.T) {
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--tls")
+	sh.insist("token", "create", "shop", "--role=look")
+	sh.ok("table", "create", "carts", "--no-standby")
+	sh.ok("dev", "kill", "west-1")
+	sh.insist("cell", "failover", "west-1", "--max-loss=1h", "--partial")
+	sh.ok("dev", "restart", "directory", "east-1")
+	var advised string
+	sh.eventually("status names a command", func() bool {
+		advised = regexp.MustCompile("cell failover west-1 --stopped[^`]*").FindString(sh.run("status").stdout)
+		return advised != ""
+	})
+	sh.insist(strings.Fields(advised)...).has(`{"retired": true}`)
+
+	// The cell may return, so a revocation that has not reached it must say so.
+	sh.insist("put", "key", "served")
+	if revoked := sh.insist("token", "revoke", "shop").stdout; !strings.Contains(revoked, "west-1") {
+		t.Errorf("the revocation does not name the stopped cell: %s", revoked)
+	}
 }

@@ -29,8 +29,9 @@ func VouchCommand(cellName string) string {
 }
 
 // RetireCommand returns the command that ends every wait for a cell that has been failed over, and keeps its copies.
+// Without --partial, a span that the failover left behind would have it refused.
 func RetireCommand(cellName string) string {
-	return "cellstone cell failover " + cellName + " --stopped --max-loss 0"
+	return "cellstone cell failover " + cellName + " --stopped --max-loss 0 --partial"
 }
 
 // Covers reports whether a range of the cell is among those that wait.

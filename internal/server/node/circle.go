@@ -22,7 +22,7 @@ func (c Config) identity(node string) string { return c.Cell + "/" + node }
 func (d *listeners) Circle() gossip.Circle {
 	c := gossip.Circle{Directory: d.cfg.Directory, Cells: map[string][]string{}, NameOf: d.nameAt}
 	for _, other := range d.operator.Cells() {
-		if other.Name != d.cfg.Cell && other.Name != fleet.DirectoryCell && !other.Retired {
+		if other.Name != d.cfg.Cell && other.Name != fleet.DirectoryCell && (!other.Retired || other.MayReturn) {
 			c.Cells[other.Name] = other.Addrs
 		}
 	}

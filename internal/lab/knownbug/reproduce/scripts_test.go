@@ -25,8 +25,6 @@ var scripts = []script{
 	{command: "tasks-3-a-new-run-gets-a-revoked-token.sh", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, ByChance: true, Soak: true}},
 
 	// False reports and other broken promises.
-	{command: "cold-4-a-revocation-does-not-name-a-stopped-cell.sh", bug: knownbug.Bug{ID: "cold-4", Symptom: verdict, Soak: true}},
-	{command: "cold-5-the-named-stopped-command-is-refused.sh", bug: knownbug.Bug{ID: "cold-5", Symptom: verdict, Soak: true}},
 	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
 	{command: "tools-4-restore-after-directory-replaced.py", bug: knownbug.Bug{ID: "tools-4", Symptom: verdict, Soak: true}},
 	{command: "tools-3-restore-policy-does-not-fit.py", bug: knownbug.Bug{ID: "tools-3", Symptom: verdict, Soak: true}},
