@@ -25,3 +25,8 @@ Starting every queued task with the newest version needs no list, but each lost 
 
 An update begins up to 250 ms later, and rests for 2 s under a new scheduler. It now waits while `update.parallel` tasks are lost with no room, or are in a silent cell, where it used to go on up to their index.
 A job's record has a new optional field. Beyond 2,048 tasks out of turn, an update goes by index.
+
+## What it caused
+
+An independent test of this fix found patience-2, which is open: a lost task with no room holds up an update to smaller tasks.
+We kept the fix. If such a task did not count as down, an update to larger tasks could stop one healthy task after another.
