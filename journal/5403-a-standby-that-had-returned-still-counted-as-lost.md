@@ -9,5 +9,7 @@ A failover writes off the standbys in its cell. Only a failback, or a replacemen
 
 A standby that follows again, and that no other cell could take, is now kept with no failback. `TestAStandbyThatFollowsAgainCountsBeforeItsFailback` shows both bugs.
 
-**Cost.** If that cell is lost again, it needs another failover, as any lost cell does.
+The first version caused grants-1: a report from just before the failover undid it, and no job was accepted. The cell must now have heard of its failover. `TestAReportFromBeforeAFailoverKeepsNoStandby` shows that.
+
+**Cost.** If that cell is lost again, it needs another failover, as any lost cell does. Status does not say so, which is grants-2. That used to hold up half of the jobs, and now holds up all. We kept the fix, because the old bug lost jobs.
 **Left.** The jobs' copy is still dropped if the cell stays down after its failover, and nothing can promote a dropped or retired copy. That is the gap behind cold-2.

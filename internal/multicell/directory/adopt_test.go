@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -194,5 +195,22 @@ func TestAStandbyThatFollowsAgainCountsBeforeItsFailback(t *testing.T) {
 				t.Errorf("%s: with no command, a span of %s went on without its standby: %+v", name, s.Table, s)
 			}
 		}
+	}
+}
+
+// A drained cell has no span to promote, so its failover ends while its last report is still fresh.
+func TestAReportFromBeforeAFailoverKeepsNoStandby(t *testing.T) {
+	w, home, standby := foundPair(t, true)
+	if _, err := perform[json.RawMessage](w, MethodDrain, adminapi.CellRequest{Cell: standby.name}); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Minute)
+	standby.down = true
+	if _, err := perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: standby.name, MaxLoss: time.Hour}); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Minute)
+	if !slices.ContainsFunc(home.homes, fleet.Span.System) || slices.ContainsFunc(home.homes, func(s fleet.Span) bool { return s.System() && s.Standby != nil }) {
+		t.Errorf("the jobs still wait for the lost cell: %+v", home.homes)
 	}
 }

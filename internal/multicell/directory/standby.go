@@ -27,7 +27,7 @@ func (d *draft) pardon(s fleet.Span) {
 		return
 	}
 	c, _ := d.Map.Cell(s.Standby.Cell)
-	stays := c.Duty == fleet.Active || s.Incoming == nil && slices.Equal(d.protectors(s), []string{c.Name}) && !d.outOfTouch(s)
+	stays := c.Duty == fleet.Active || s.Incoming == nil && slices.Equal(d.protectors(s), []string{c.Name}) && !d.outOfTouch(s) && d.knowsOfFailover(c.Name, c.Name)
 	if st := d.standing(s, *s.Standby); stays && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() {
 		d.amend(s, func(n *note) { n.Condemned = false })
 		s.Incoming = nil
