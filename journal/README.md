@@ -649,3 +649,5 @@ These entries are about the tests and the costs.
 | [5412](5412-a-standby-dropped-a-shared-value-early.md) | A standby dropped a shared value early |
 | [5413](5413-scans-pushed-out-each-others-progress.md) | Scans pushed out each other's progress |
 | [5414](5414-a-repeat-was-called-applied-with-no-standby.md) | A repeat was called applied while no standby had it |
+| [5415](5415-a-second-race-in-pebble.md) | A second race in Pebble |
+| [5416](5416-independent-tests-of-d49a0199-and-the-next-fixes.md) | Independent tests of d49a0199 and of the next fixes |

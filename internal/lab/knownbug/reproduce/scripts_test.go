@@ -22,6 +22,7 @@ var scripts = []script{
 	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
 
 	// Jobs.
+	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 	{command: "patience-2-one-dead-machine-blocks-an-update-to-smaller-tasks.sh", bug: knownbug.Bug{ID: "patience-2", Symptom: verdict, Soak: true}},
 	{command: "tasks-3-a-new-run-gets-a-revoked-token.sh", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, ByChance: true, Soak: true}},
 
