@@ -29,6 +29,11 @@ The same reviews read the tests that the fixes changed, and found no weaker asse
 - The story of exhausted disks failed on seed 1, because the disks filled while its job was being submitted, and each repeat added an entry. It now waits for the acceptance.
 - The scripts of fixed bugs were deleted with their marks. Their regression tests are mostly stories and Go tests, without real processes.
 
+## Tests that failed once
+
+- The drill `reshape`, with seed 1011328543, never recovered from an overload in its scene `drain`. Its stores fell behind just as other builds and fleets started on the same machine, and it passed in a later run. We did not trace it further.
+- Two new tests in `colddirectory_test.go` have not had their ten runs under the race detector. On two cores of that crowded machine, their fleets did not start within five minutes.
+
 ## What the fixes cost a write
 
 The method is that of [5009](5009-what-the-first-fixes-cost-a-write.md), with two cells.
