@@ -23,6 +23,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ type Bug struct {
 	Symptom string
 
 	// ByChance says that the result rests on timing, or on a simulation's schedule, which unrelated changes reshuffle.
-	// Such a test never fails the suite. Any result but the expected one is only reported.
+	// Only a panic or a data race in such a test fails the suite. Any other unexpected result is only reported.
 	ByChance bool
 
 	// Soak leaves a test that is too slow or too heavy for CI to scripts/soak.
@@ -84,7 +85,7 @@ func Expect(t *testing.T, bug Bug) (judged bool) {
 		t.Logf("known bug %s %s: %s", bug.ID, got, lineOf(output, symptom))
 	case got == skipped:
 		t.Skipf("known bug %s %s:\n%s", bug.ID, got, quote(output))
-	case bug.ByChance:
+	case bug.ByChance && got != crashed:
 		t.Logf("known bug %s %s, which may be chance:\n%s", bug.ID, got, quote(output))
 	case got == passed:
 		t.Errorf("known bug %s %s. If it is fixed, remove this mark and its section in docs/known-issues.md.",
@@ -104,7 +105,12 @@ const (
 	passed      result = "did not show: its test passed"
 	skipped     result = "was not tested: its test could not set its scene"
 	otherReason result = "did not show: its test failed for another reason"
+	crashed     result = "may hide another: its test had a panic or a data race"
 )
+
+// crash matches the first line of what Go prints for a data race, a panic or a fatal error, in the test or in a program
+// whose output it quotes.
+var crash = regexp.MustCompile(`(?m)WARNING: DATA RACE|^[ \t]*(?:panic|fatal error): .*`)
 
 // runUnmarked runs only the test t, in a second copy of the test program, with the package's own flags, such as -seed.
 func runUnmarked(t *testing.T) (output []byte, err error) {
@@ -139,9 +145,10 @@ func runUnmarked(t *testing.T) (output []byte, err error) {
 // classify reads the result of the named test from the output and the exit status of its process.
 func classify(name string, output []byte, exit error, symptom *regexp.Regexp) result {
 	ended := func(how string) bool { return bytes.Contains(output, []byte("--- "+how+": "+name+" (")) }
+	unexpected := func(line []byte) bool { return !symptom.Match(line) }
 	switch {
-	case bytes.Contains(output, []byte("WARNING: DATA RACE")):
-		return otherReason // A known bug must not hide a new one.
+	case slices.ContainsFunc(crash.FindAll(output, -1), unexpected):
+		return crashed // A known bug must not hide a new one.
 	case exit != nil && symptom.Match(output):
 		return showed
 	case exit == nil && ended("SKIP"):

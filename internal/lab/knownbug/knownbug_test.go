@@ -31,6 +31,9 @@ func TestSample(t *testing.T) {
 			t.Fatal("the cell lost 3 orders")
 		case has("panics"):
 			panic("lost 3 orders")
+		case has("crashes"):
+			t.Error("the cell lost 3 orders")
+			panic("index out of range")
 		case has("logs"):
 			t.Log("the cell lost 0 orders")
 		case has("breaks"):
@@ -55,12 +58,15 @@ func TestAMarkJudgesItsTest(t *testing.T) {
 		{sample: "passes", suiteFails: true, reported: passed},
 		{sample: "logs the symptom and passes", suiteFails: true, reported: passed},
 		{sample: "breaks", suiteFails: true, reported: otherReason},
-		{sample: "races", suiteFails: true, reported: otherReason},
+		{sample: "races", suiteFails: true, reported: crashed},
+		{sample: "crashes after the symptom", suiteFails: true, reported: crashed},
 		{sample: "skips", reported: skipped},
 		{sample: "fails with a vague symptom", suiteFails: true},
 		{sample: "fails by chance", reported: showed},
 		{sample: "passes by chance", reported: passed},
 		{sample: "breaks by chance", reported: otherReason},
+		{sample: "races by chance", suiteFails: true, reported: crashed},
+		{sample: "crashes by chance", suiteFails: true, reported: crashed},
 		{sample: "passes, but is left to the soak test"},
 		{sample: "passes in the soak test", variable: soakVariable, suiteFails: true, reported: passed},
 		{sample: "fails with its mark ignored", variable: unmarkedVariable, suiteFails: true},
