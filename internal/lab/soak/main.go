@@ -1,4 +1,4 @@
-// Soak runs the simulations and the drills on new seeds for a given time. Start it with scripts/soak, which first builds
+// Soak runs the simulations, the stories and the drills on new seeds. Start it with scripts/soak, which first builds
 // the programs that it runs.
 //
 // The ordinary tests run fixed simulation seeds, so that a change is judged by the same runs everywhere. They therefore never
@@ -38,7 +38,7 @@ type config struct {
 func main() {
 	var cfg config
 	pflag.DurationVar(&cfg.duration, "for", time.Hour, "start no run after this long; those under way are finished")
-	pflag.StringVar(&cfg.only, "only", "", "run only the simulations, the drills, or (through scripts/soak) the known-bugs")
+	pflag.StringVar(&cfg.only, "only", "", "run only the simulations, the stories, the drills, or (through scripts/soak) the known-bugs")
 	pflag.Uint64Var(&cfg.firstSeed, "seed", 0, "the first seed (default: random)")
 	pflag.IntVar(&cfg.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to keep busy; allow 1 GB of memory for each")
 	pflag.StringVar(&cfg.out, "out", "soak", "the `folder` in which the output of failed runs is kept")
@@ -63,8 +63,8 @@ func main() {
 
 func (cfg config) validate() error {
 	switch {
-	case cfg.only != "" && cfg.only != "simulations" && cfg.only != "drills":
-		return fmt.Errorf("--only is simulations or drills, and not %q", cfg.only)
+	case cfg.only != "" && cfg.only != "simulations" && cfg.only != "stories" && cfg.only != "drills":
+		return fmt.Errorf("--only is simulations, stories or drills, and not %q", cfg.only)
 	case cfg.duration <= 0 || cfg.cores < 1:
 		return fmt.Errorf("--for and --cores must be above zero")
 	case cfg.shard < 0 || cfg.shard >= cfg.shards:
@@ -74,6 +74,8 @@ func (cfg config) validate() error {
 	}
 	return nil
 }
+
+func (cfg config) includes(part string) bool { return cfg.only == "" || cfg.only == part }
 
 // soak returns how many runs failed. The simulations and the drills take turns, because a drill measures time, and must
 // not be judged on a machine that the simulations keep busy.
@@ -95,10 +97,13 @@ func soak(ctx context.Context, cfg config, stdout io.Writer) (failures int, err 
 	if cfg.only == "" {
 		share /= 2
 	}
-	if cfg.only != "drills" {
+	if cfg.includes("simulations") {
 		runSimulations(ctx, cfg, time.Now().Add(share), r)
 	}
-	if cfg.only != "simulations" && ctx.Err() == nil {
+	if cfg.includes("stories") && ctx.Err() == nil {
+		err = runStories(ctx, cfg, r)
+	}
+	if cfg.includes("drills") && ctx.Err() == nil && err == nil {
 		err = runDrills(ctx, cfg, time.Now().Add(share), r)
 	}
 	return r.summarize(cfg.commit), err
@@ -143,7 +148,7 @@ func (r *report) summarize(commit string) (failures int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	fmt.Fprintf(r.stdout, "\nCommit %s:\n", commit)
-	kinds := []string{drillKind}
+	kinds := []string{drillKind, storyKind}
 	for _, s := range simulations {
 		kinds = append(kinds, s.kind)
 	}

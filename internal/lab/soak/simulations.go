@@ -63,10 +63,16 @@ func runSimulations(ctx context.Context, cfg config, deadline time.Time, r *repo
 	workers.Wait()
 }
 
+// simulator returns a command that runs the tests of package sim on one core, with those that CI leaves out.
+func (cfg config) simulator(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, filepath.Join(cfg.programs, "sim.test"), args...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "CELLSTONE_SOAK=1")
+	return cmd
+}
+
 func (s simulation) runBatch(ctx context.Context, cfg config, first uint64, r *report) {
-	cmd := exec.CommandContext(ctx, filepath.Join(cfg.programs, "sim.test"), "-test.run=^"+s.test+"$", "-test.timeout="+batchTimeout.String(),
+	cmd := cfg.simulator(ctx, "-test.run=^"+s.test+"$", "-test.timeout="+batchTimeout.String(),
 		fmt.Sprint("-seed=", first), fmt.Sprint("-seeds=", s.batch), fmt.Sprint("-failures=", s.batch))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	output, err := cmd.CombinedOutput()
 	if err == nil {
 		r.pass(s.kind, int(s.batch))
@@ -75,7 +81,7 @@ func (s simulation) runBatch(ctx context.Context, cfg config, first uint64, r *r
 	if interrupted(ctx) {
 		return
 	}
-	replay := fmt.Sprintf("go test ./internal/lab/sim -run '^%s$'", s.test)
+	replay := fmt.Sprintf("CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '^%s$'", s.test)
 	failures := failedSeed.FindAllSubmatch(output, -1)
 	for _, failure := range failures {
 		seed, _ := strconv.ParseUint(string(failure[1]), 10, 64)

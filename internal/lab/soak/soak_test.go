@@ -10,9 +10,11 @@ import (
 )
 
 // These scripts stand in for the real programs. Seed 2000003 fails in whichever simulation has it, the fleet's job
-// simulation crashes, and one drill scenario fails.
+// simulation crashes, and one story and one drill scenario fail.
 const (
 	fakeSimulation = `#!/bin/sh
+case $1 in -test.list=*) echo TestStorySound; echo TestStoryHeavy; exit ;; esac
+case $1$CELLSTONE_SOAK in *StoryHeavy*1) echo "seed ${3#-seed=} failed at 1s: no leader"; exit 1 ;; esac
 first=${3#-seed=} count=${4#-seeds=}
 if [ "$first" -le 2000003 ] && [ $((first + count)) -gt 2000003 ]; then echo "seed 2000003 failed at 3s: a write was lost"; exit 1; fi
 case $1 in *FleetJob*) echo "panic: oops"; exit 2 ;; esac
@@ -37,9 +39,11 @@ func TestEveryFailureIsCountedAndCanBeReplayed(t *testing.T) {
 		t.Errorf("got %d failures, and the error %v", failures, err)
 	}
 	for _, want := range []string{
-		`replay: go test ./internal/lab/sim -run '\^Test\w*Seeds\$' -seed 2000003 -trace-to`,
-		`replay: go test ./internal/lab/sim -run '\^TestFleetJobSeeds\$' -seed \d+ -seeds 2`,
+		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^Test\w*Seeds\$' -seed 2000003 -trace-to`,
+		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^TestFleetJobSeeds\$' -seed \d+ -seeds 2`,
 		`crash/broken: write_lost\n.*\n  replay: go run ./cmd/cellstone drill crash --only broken --seed \d+`,
+		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^TestStoryHeavy\$' -seed 2000001 -trace-to`,
+		`story +1 passed +1 failed`,
 		`passed crash/sound`,
 		`cell-simulation +[1-9]\d* passed`,
 	} {
