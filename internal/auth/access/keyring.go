@@ -83,7 +83,7 @@ func latestFirst(a, b Signer) int {
 func revokedFirst(a, b Record) int {
 	switch {
 	case a.Revoked == b.Revoked:
-		return cmp.Or(b.NameRevoked.Compare(a.NameRevoked), cmp.Compare(b.Ballot, a.Ballot),
+		return cmp.Or(b.NameRevoked.Compare(a.NameRevoked), b.Suspended.Compare(a.Suspended), cmp.Compare(b.Ballot, a.Ballot),
 			a.Created.Compare(b.Created), a.Expires.Compare(b.Expires), cmp.Compare(a.Removals, b.Removals),
 			strings.Compare(a.Name, b.Name), slices.Compare(a.Roles, b.Roles))
 	case a.Revoked:
@@ -144,9 +144,9 @@ func (k Keyring) Find(hash string) (Record, bool) {
 // StateOf says whether one of the keyring's tokens is any good.
 func (k Keyring) StateOf(r Record, now time.Time) State {
 	switch {
-	case r.Revoked:
+	case r.Revoked, !r.Suspended.IsZero() && k.hasSuccessor(r):
 		return Revoked
-	case !r.Expires.IsZero() && !now.Before(r.Expires):
+	case r.expiredAt(now):
 		return Expired
 	case r.Has(RoleJoin) && r.Removals < len(k.Removals):
 		return Superseded

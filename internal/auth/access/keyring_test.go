@@ -57,6 +57,19 @@ func TestNoMergeBringsBackWhatHasEnded(t *testing.T) {
 	})
 }
 
+func TestTheExpiryOfItsSuccessorBringsNoSuspendedTokenBack(t *testing.T) {
+	admin := []Role{RoleAdmin}
+	ring := Keyring{}.Merge(Keyring{Tokens: []Record{
+		{Hash: Hash("leaked"), Roles: admin}, {Hash: Hash("leaked"), Roles: admin, Suspended: epoch},
+		{Hash: Hash("own"), Roles: admin, Expires: epoch.Add(2 * time.Hour)},
+	}})
+	for hours := range time.Duration(4) {
+		if _, valid := ring.Grant("leaked", epoch.Add(hours*time.Hour)); valid {
+			t.Errorf("it is valid after %d hours", hours)
+		}
+	}
+}
+
 func TestWhatEndsAToken(t *testing.T) {
 	ring := Keyring{}.Merge(Keyring{Tokens: []Record{
 		{Hash: Hash("shop"), Roles: []Role{Write("orders")}},

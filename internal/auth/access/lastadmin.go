@@ -13,7 +13,10 @@ import (
 //   - To count on any other, it gives the tokens that it would revoke a new Ballot, and first makes sure that every node
 //     has the same records of admins as it has. Of two such attempts, the one with the higher Ballot goes ahead.
 //
-// See journal/5164-two-revokes-left-no-admin.md.
+// If some node does not answer, the tokens are suspended instead. So every cycle has a suspended token, and the one that
+// was suspended last is valid while there is no other admin.
+//
+// See journal/5164-two-revokes-left-no-admin.md and journal/5540-a-dead-machine-no-longer-blocks-a-revocation.md.
 
 // shortestSuccession is how long a successor must stay valid, unless it outlasts the token that is revoked.
 const shortestSuccession = time.Hour
@@ -31,7 +34,22 @@ func (k Keyring) NextBallot() (ballot int) {
 	return ballot + 1
 }
 
-// A Succession is what a revocation would do to the valid tokens of admins.
+// maySucceed reports whether a token lasts long enough to take another's place at some time.
+func (r Record) maySucceed(leaving Record, at time.Time) bool {
+	outlasts := !leaving.Expires.IsZero() && !leaving.Expires.After(r.Expires)
+	return outlasts || !r.expiredAt(at.Add(shortestSuccession))
+}
+
+// hasSuccessor reports whether another admin's token has taken the place of a suspended one. That one's expiry does not undo it.
+func (k Keyring) hasSuccessor(suspended Record) bool {
+	return slices.ContainsFunc(k.Tokens, func(r Record) bool {
+		stays := r.Suspended.IsZero() || cmp.Or(r.Suspended.Compare(suspended.Suspended), byHash(r, suspended)) > 0
+		since := slices.MaxFunc([]time.Time{r.Created, suspended.Suspended}, time.Time.Compare)
+		return r.Has(RoleAdmin) && !r.Revoked && stays && r.maySucceed(suspended, since)
+	})
+}
+
+// A Succession is what a revocation would do to the tokens of admins. Those that stay are valid. Those that leave are valid or suspended.
 type Succession struct {
 	Leaving, Staying []Record
 }
@@ -40,16 +58,15 @@ type Succession struct {
 func (k Keyring) Succession(revoked func(Record) bool, now time.Time) (s Succession) {
 	for _, r := range k.Admins().Tokens {
 		switch {
-		case k.StateOf(r, now) != Valid:
+		case r.Revoked || r.expiredAt(now):
 		case revoked(r):
 			s.Leaving = append(s.Leaving, r)
-		default:
+		case k.StateOf(r, now) == Valid:
 			s.Staying = append(s.Staying, r)
 		}
 	}
 	s.Staying = slices.DeleteFunc(s.Staying, func(r Record) bool {
-		outlastsIt := func(leaving Record) bool { return leaving.Expires.IsZero() || leaving.Expires.After(r.Expires) }
-		return k.StateOf(r, now.Add(shortestSuccession)) != Valid && slices.ContainsFunc(s.Leaving, outlastsIt)
+		return slices.ContainsFunc(s.Leaving, func(leaving Record) bool { return !r.maySucceed(leaving, now) })
 	})
 	return s
 }

@@ -29,7 +29,7 @@ func Hash(token string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// A Record describes a token. Only Revoked, NameRevoked and Ballot ever change, and they only rise.
+// A Record describes a token. Only Revoked, NameRevoked, Suspended and Ballot ever change, and they only rise.
 type Record struct {
 	Hash    string    `json:"hash"`
 	Name    string    `json:"name"`
@@ -41,6 +41,10 @@ type Record struct {
 	// NameRevoked is when the token was last revoked by its name. That ends every older token of the name, which the
 	// revoking node may not have heard of, unless it is an admin's. See Keyring.Merge.
 	NameRevoked time.Time `json:"name_revoked,omitzero"`
+
+	// Suspended is when an admin's token was revoked by a node that could not be sure that another is left. It counts as
+	// revoked unless it is the last. See lastadmin.go.
+	Suspended time.Time `json:"suspended,omitzero"`
 
 	// Ballot is set on an admin's token by each attempt to revoke it that has to ask every node. See lastadmin.go.
 	Ballot int `json:"ballot,omitempty"`
@@ -55,6 +59,8 @@ func (r Record) ID() string { return r.Hash[:min(idSize, len(r.Hash))] }
 
 // Has reports whether the token was given a role.
 func (r Record) Has(role Role) bool { return slices.Contains(r.Roles, role) }
+
+func (r Record) expiredAt(t time.Time) bool { return !r.Expires.IsZero() && !t.Before(r.Expires) }
 
 // Validate returns an error that is fit to show a user.
 func (r Record) Validate() error {
@@ -72,7 +78,7 @@ func (r Record) Validate() error {
 // A State says whether a token is any good.
 type State string
 
-// No token ever becomes Valid again.
+// No token ever becomes Valid again, except a suspended one that turns out to be the last admin's.
 const (
 	Valid      State = "valid"
 	Expired    State = "expired"

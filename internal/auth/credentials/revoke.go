@@ -3,10 +3,9 @@ package credentials
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -19,6 +18,14 @@ const maxRounds = 4
 type tokenName string
 
 func (n tokenName) matches(r access.Record) bool { return r.Name == string(n) || r.ID() == string(n) }
+
+// revoked returns a record as a revocation by this name leaves it.
+func (n tokenName) revoked(r access.Record, now time.Time) access.Record {
+	if r.Revoked = true; r.Name == string(n) && now.After(r.NameRevoked) {
+		r.NameRevoked = now
+	}
+	return r
+}
 
 // named returns the records that a name matches, oldest first.
 func (w *Manager) named(name tokenName) []access.Record {
@@ -40,7 +47,7 @@ func (w *Manager) revokeToken(ctx context.Context, req adminapi.TokenName) (chan
 		} else if err != nil {
 			return change, err
 		}
-		change.Unreached = w.exchange(ctx, revoked)
+		change.Unreached = w.spreadRevocation(ctx, revoked)
 		if all := w.named(name); !slices.ContainsFunc(all, func(r access.Record) bool { return !r.Revoked }) {
 			last := revoked.Tokens[len(revoked.Tokens)-1]
 			if len(all) > 0 { // A full keyring may have just forgotten them.
@@ -101,8 +108,7 @@ func (w *Manager) revokeHere(ctx context.Context, name tokenName) (access.Keyrin
 			return revoked, err
 		}
 		if unreached := w.withUnknownCells(w.exchange(ctx, admins)); len(unreached) > 0 {
-			return revoked, adminapi.Errorf(adminapi.Refused, codeLastAdmin, "%s did not answer, and may have revoked the other tokens with the role admin",
-				strings.Join(unreached, ", ")).Advise("Create another admin's token first. Revoking an older one then needs no other node.")
+			return revoked, w.suspend(ctx, name, unreached)
 		}
 		shared = admins
 	}
@@ -111,6 +117,48 @@ func (w *Manager) revokeHere(ctx context.Context, name tokenName) (access.Keyrin
 }
 
 const codeLastAdmin = "last_admin"
+
+// suspend revokes the tokens of a name although some nodes may have revoked the other admins. Its error says so.
+func (w *Manager) suspend(ctx context.Context, name tokenName, silent []string) error {
+	suspended, err := w.suspendHere(name)
+	if err != nil {
+		return err
+	}
+	silent = distinct(silent, w.spreadRevocation(ctx, suspended))
+	return cmp.Or(w.checkLasting(), error(adminapi.Errorf(adminapi.Unknown, codeUnconfirmed,
+		"the token %s is revoked, but %s did not answer; if every other admin's token has been revoked there, this one will be valid again, as the last",
+		name, strings.Join(silent, ", ")).
+		Advise("To make it final, run the command again once they answer, or after creating another admin's token.")))
+}
+
+func (w *Manager) suspendHere(name tokenName) (ended access.Keyring, err error) {
+	w.deciding.Lock()
+	defer w.settle()
+	defer w.deciding.Unlock()
+	now := w.cfg.Now().UTC()
+	succession := w.ring.get().Succession(name.matches, now)
+	if len(succession.Leaving) > 0 && len(succession.Staying) == 0 {
+		return ended, lastAdmin(name, len(succession.Leaving))
+	}
+	for _, r := range w.named(name) {
+		if !r.Has(access.RoleAdmin) || r.Revoked {
+			r = name.revoked(r, now)
+		} else if r.Suspended.IsZero() {
+			r.Suspended, r.Ballot = now, max(r.Ballot, 1) // With a ballot, no node counts on it unasked.
+		}
+		ended.Tokens = append(ended.Tokens, r)
+	}
+	w.ring.merge(ended)
+	return ended, nil
+}
+
+// spreadRevocation sends all records of admins too, so that no node takes a suspended token for the last.
+func (w *Manager) spreadRevocation(ctx context.Context, revoked access.Keyring) (unreached []string) {
+	if !revoked.Admins().Empty() {
+		revoked = revoked.Merge(w.ring.get().Admins())
+	}
+	return w.exchange(ctx, revoked)
+}
 
 // tryRevoke either revokes, or returns the records of admins that every node must have first.
 func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bool) (revoked, admins access.Keyring, err error) {
@@ -134,10 +182,7 @@ func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bo
 		return revoked, w.ring.get().Admins(), nil
 	}
 	for _, r := range w.named(name) {
-		if r.Revoked = true; r.Name == string(name) && now.After(r.NameRevoked) {
-			r.NameRevoked = now
-		}
-		revoked.Tokens = append(revoked.Tokens, r)
+		revoked.Tokens = append(revoked.Tokens, name.revoked(r, now))
 	}
 	if revoked.Empty() {
 		return revoked, admins, w.unknownToken(name, nil)
@@ -153,54 +198,4 @@ func lastAdmin(name tokenName, tokens int) error {
 	}
 	return adminapi.Errorf(adminapi.Refused, codeLastAdmin, "%s is the only token with the role admin, apart from any that expire within an hour", name).
 		Advise("Create another first.")
-}
-
-// revokeTasks ends the tokens that a job's tasks have been given so far.
-func (w *Manager) revokeTasks(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
-	switch {
-	case !w.SpeaksTLS():
-		return change, adminapi.Errorf(adminapi.Invalid, "no_tls", "without TLS, the tokens of tasks end only when --node-secret is changed")
-	case !access.IsName(req.Name):
-		return change, adminapi.Errorf(adminapi.Invalid, "bad_request", "that is not the name of a job")
-	case len(w.ring.get().Jobs) >= maxTokens:
-		return change, errTooMany
-	}
-	return w.remove(ctx, req.Name, access.Keyring{Jobs: newRemoval(req.Name)}, w.fleet.FindJob)
-}
-
-// revokeNode shuts out a node that no cell can remove: its own is lost, or it never joined one.
-func (w *Manager) revokeNode(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
-	switch {
-	case !w.SpeaksTLS():
-		return change, errNoTLS
-	case !access.IsNodeName(req.Name):
-		return change, errNodeName
-	case req.Name == w.cfg.Node:
-		return change, adminapi.Errorf(adminapi.Refused, "in_cell", "%s is the node that answers", req.Name).Advise("Use `cellstone node remove`.")
-	}
-	return w.remove(ctx, req.Name, access.Keyring{Removals: newRemoval(req.Name)}, w.fleet.FindNode)
-}
-
-var errNodeName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a node is named as CELL/NODE, in at most 128 bytes and with no spaces")
-
-func newRemoval(name string) []access.Removal {
-	return []access.Removal{{Name: name, ID: rand.Text()[:8]}}
-}
-
-// remove announces the removal of a job or a node, and fails unless there is one of that name. It looks for that
-// meanwhile, and not first, because whoever knows may be down, and a revocation must not wait for anybody.
-func (w *Manager) remove(ctx context.Context, name string, removal access.Keyring, find func(context.Context, string) error) (adminapi.TokenChange, error) {
-	found := make(chan error, 1)
-	go func() { found <- find(ctx, name) }()
-	w.learn(removal)
-	change := adminapi.TokenChange{Token: adminapi.Token{Name: name, State: string(access.Revoked)}, Unreached: w.announce(ctx, removal)}
-	err := <-found
-	if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Kind == adminapi.NotFound {
-		return change, err
-	} else if err != nil {
-		unreached := cmp.Or(strings.Join(w.withUnknownCells(change.Unreached), ", "), "none")
-		return change, adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "whatever is named %s is revoked (unreached: %s), but the name could not be checked: %v",
-			name, unreached, err).Advise("If it is spelled right, nothing more is needed.")
-	}
-	return change, w.checkLasting()
 }

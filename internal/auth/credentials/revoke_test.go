@@ -169,11 +169,10 @@ func TestRevocationsAtOnceLeaveAnAdmin(t *testing.T) {
 func TestRevocationsOnBothSidesOfACutLeaveAnAdmin(t *testing.T) {
 	peers := startPeers(t, 2)
 	older, newer := peers[0].create("older", "admin", 0), peers[0].create("newer", "admin", 0)
-	idOf := func(token string) string { return access.Record{Hash: access.Hash(token)}.ID() }
 	peers[0].cutOff.Store(true)
 	peers[0].wantRevoke("older", codeUnconfirmed)
 	peers[0].wantRevoke(idOf(older), "ok")
-	peers[1].wantRevoke(idOf(newer), codeLastAdmin)
+	peers[1].wantRevoke(idOf(newer), codeUnconfirmed)
 
 	// The advice needs no other node.
 	newest := peers[1].create("newest", "admin", 0)
@@ -181,6 +180,46 @@ func TestRevocationsOnBothSidesOfACutLeaveAnAdmin(t *testing.T) {
 	peers[0].heal()
 	if p := peers[0]; p.accepts(older) || p.accepts(newer) || !p.accepts(newest) {
 		t.Errorf("the tokens are %+v", p.byAge())
+	}
+}
+
+func idOf(token string) string { return access.Record{Hash: access.Hash(token)}.ID() }
+
+func TestTheNewestAdminIsRevokedBesideADeadNode(t *testing.T) {
+	peers := startPeers(t, 3)
+	p, dead := peers[0], peers[2]
+	own, leaked := p.create("own", "admin", 0), p.create("leaked", "admin", 0)
+	dead.cutOff.Store(true)
+	if p.wantRevoke("leaked", codeUnconfirmed); p.accepts(leaked) || peers[1].accepts(leaked) {
+		t.Error("a node that answered accepts the token")
+	}
+	p.wantRevoke("own", codeLastAdmin)
+	if dead.heal(); dead.accepts(leaked) || !dead.accepts(own) {
+		t.Errorf("the node that returned has %+v", dead.byAge())
+	}
+	p.wantRevoke("leaked", "ok")
+}
+
+func TestOneOfTwoAdminsWhoRevokeEachOtherAcrossACutStaysUntilThereIsAnother(t *testing.T) {
+	peers := startPeers(t, 2)
+	older, newer, leaked := peers[0].create("older", "admin", 0), peers[0].create("newer", "admin", 0), peers[0].create("leaked", "admin", 0)
+	peers[0].cutOff.Store(true)
+	peers[0].wantRevoke(idOf(older), "ok")
+	peers[1].wantRevoke(idOf(leaked), codeUnconfirmed)
+	peers[1].wantRevoke(idOf(newer), codeUnconfirmed)
+	peers[1].wantRevoke(idOf(leaked), codeUnconfirmed)
+	peers[0].heal()
+	for _, p := range peers {
+		p.wantRevoke(idOf(newer), codeLastAdmin)
+		if p.accepts(older) || !p.accepts(newer) || p.accepts(leaked) {
+			t.Errorf("the tokens are %+v", p.byAge())
+		}
+	}
+	if peers[0].create("brief", "admin", time.Minute); !peers[1].accepts(newer) {
+		t.Error("the last admin made way for one that is about to expire")
+	}
+	if peers[0].create("newest", "admin", 0); peers[1].accepts(newer) {
+		t.Error("the revoked token stays although there is another admin")
 	}
 }
 
@@ -211,6 +250,23 @@ func TestARestartedNodeDoesNotCatchUpFromANeighborThatWasDownToo(t *testing.T) {
 	defer starting.Wait()
 	starting.Go(func() { restarted.catchUp(t.Context()) })
 	if restarted.accepts(token) {
+		t.Error("the revoked token was accepted")
+	}
+}
+
+// A node that has no map yet knows only those in its --join.
+func TestARestartedNodeAsksItsWholeCellIfThoseThatItJoinsAreDown(t *testing.T) {
+	peers := startPeers(t, 3)
+	restarted, joined, other := peers[0], peers[1], peers[2]
+	token := other.create("shop", "look", 0)
+	restarted.saveContacts(restarted.Circle())
+	restarted.cutOff.Store(true)
+	joined.cutOff.Store(true)
+	other.wantRevoke("shop", "ok")
+
+	restarted.cutOff.Store(false)
+	restarted.others, restarted.caughtUp = restarted.others[:1], make(chan struct{})
+	if restarted.catchUp(t.Context()); restarted.accepts(token) {
 		t.Error("the revoked token was accepted")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func TestARemovedSignerIsNamedOnlyOnceItHasJoinedAgain(t *testing.T) {
@@ -25,6 +26,20 @@ func TestARemovedSignerIsNamedOnlyOnceItHasJoinedAgain(t *testing.T) {
 	w.learn(access.Keyring{Signers: []access.Signer{other}})
 	if !isNamed() {
 		t.Error("a new signer with the name of a removed one is not named")
+	}
+}
+
+func TestTheLastSignersCertificateCannotBeRevoked(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	signer := w.cfg.Node
+	w.cfg.Node = "east-1/other"
+	_, err := w.revokeNode(t.Context(), adminapi.TokenName{Name: signer})
+	if refusal, ok := errors.AsType[*adminapi.Error](err); !ok || refusal.Code != "last_signer" || len(w.ring.get().Removals) > 0 {
+		t.Fatalf("the answer was %v, and the removals are %v", err, w.ring.get().Removals)
+	}
+	w.learn(access.Keyring{Signers: []access.Signer{{Node: "east-1/new"}}})
+	if _, err := w.revokeNode(t.Context(), adminapi.TokenName{Name: signer}); err != nil {
+		t.Errorf("with a second signer: %v", err)
 	}
 }
 

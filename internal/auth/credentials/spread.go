@@ -17,9 +17,6 @@ import (
 // MethodTell is how nodes pass the keyring on.
 var MethodTell = adminapi.Declare[telling, hearing]("keyring", adminapi.NeedNode)
 
-// firstPartners is how many of its cell a node asks as it starts.
-const firstPartners = 5
-
 type telling struct {
 	News   access.Keyring `json:"news,omitzero"`
 	Digest string         `json:"digest,omitempty"` // If set, a hearer with another answers with its whole keyring.
@@ -58,11 +55,7 @@ func (w *Manager) hear(ctx context.Context, t telling) (h hearing, err error) {
 	if t.Relay {
 		h.Unreached = w.tellCell(ctx, message{t.News, t.Digest != ""})
 	}
-	select {
-	case <-w.caughtUp:
-	default:
-		h.Starting = true
-	}
+	h.Starting = w.isStarting()
 	w.deciding.Lock()
 	own := w.ring.get()
 	w.deciding.Unlock()
@@ -111,15 +104,33 @@ func (w *Manager) catchUp(ctx context.Context) {
 	done := sync.OnceFunc(func() { close(w.caughtUp) })
 	defer done()
 	defer context.AfterFunc(ctx, done)() // Even if the disk hangs.
-	circle := w.fleet.Circle()
-	partners := slices.Concat(gossip.Pick(circle.Cell, firstPartners), circle.Directory, gossip.Pick(w.loadContacts(), 2*firstPartners))
-	gossip.Each(partners, func(addr string) error {
+	ask := func(addr string) error {
 		_, caughtUp, err := w.swap(ctx, addr)
 		if caughtUp {
 			done()
 		}
 		return err
+	}
+	first, rest := w.partnersAtStart()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	widening, widen := context.WithTimeout(ctx, gossip.Patience/4)
+	asking.Go(func() {
+		gossip.Each(first, ask)
+		widen()
 	})
+	if <-widening.Done(); w.isStarting() {
+		gossip.Each(rest, ask)
+	}
+}
+
+func (w *Manager) isStarting() bool {
+	select {
+	case <-w.caughtUp:
+		return false
+	default:
+		return true
+	}
 }
 
 // gossip is one round. It mends what an announcement missed, and ends expired grants.

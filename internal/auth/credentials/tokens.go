@@ -10,10 +10,30 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/gossip"
 )
 
-// maxTokens counts those that have ended too, since a revocation is kept until its token has long expired.
+// maxTokens bounds each kind of token. It counts those that have ended too, since a revocation is kept until its token has long expired.
 const maxTokens = 10_000
 
-var errTooMany = adminapi.Errorf(adminapi.Refused, "too_many_tokens", "the fleet has had %d tokens, which is the limit", maxTokens)
+const codeTooMany = "too_many_tokens"
+
+// kindOf sorts tokens so that those which are never forgotten cannot use up the room of the others, or keep nodes from joining.
+func kindOf(r access.Record) string {
+	switch {
+	case r.Has(access.RoleJoin):
+		return "join tokens"
+	case r.Expires.IsZero():
+		return "tokens with no --ttl"
+	}
+	return "tokens with a --ttl"
+}
+
+func (w *Manager) checkRoomFor(r access.Record) error {
+	alike := slices.DeleteFunc(slices.Clone(w.ring.get().Tokens), func(other access.Record) bool { return kindOf(other) != kindOf(r) })
+	if len(alike) < maxTokens {
+		return nil
+	}
+	return adminapi.Errorf(adminapi.Refused, codeTooMany, "the fleet has had %d %s, which is the limit", maxTokens, kindOf(r)).
+		Advise("Tokens with and without a --ttl are counted apart. A token stops counting 30 days after it expires.")
+}
 
 // Handle adds the credential manager's methods to mux. The caller checks who may call them.
 func (w *Manager) Handle(mux *http.ServeMux) {
@@ -54,8 +74,9 @@ func (w *Manager) register(req adminapi.TokenRequest) (r access.Record, err erro
 		return r, errNoTLS
 	case slices.ContainsFunc(w.valid(), func(other access.Record) bool { return other.Name == r.Name }):
 		return r, adminapi.Errorf(adminapi.Refused, "name_taken", "there is a token named %s", r.Name).Advise("Choose another name, or revoke that one first.")
-	case len(w.ring.get().Tokens) >= maxTokens:
-		return r, errTooMany
+	}
+	if err := w.checkRoomFor(r); err != nil {
+		return r, err
 	}
 	w.learn(access.Keyring{Tokens: []access.Record{r}})
 	return r, nil

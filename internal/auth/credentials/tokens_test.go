@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"context"
 	"crypto/elliptic"
 	"encoding/base64"
 	"fmt"
@@ -26,6 +27,8 @@ func (noPeers) Circle() gossip.Circle      { return gossip.Circle{} }
 func (noPeers) Removals() []access.Removal { return nil }
 func (noPeers) HasJoined() bool            { return true }
 
+func (noPeers) FindNode(context.Context, string) error { return nil }
+
 func openLoneSigner(t *testing.T) (*Manager, *ca.Authority) {
 	authority, dir := newAuthority(t)
 	w := openSigner(t, dir, t.TempDir(), &testClock{agreed: true})
@@ -47,6 +50,27 @@ func TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining(t *testing.T) {
 	w.learn(access.Keyring{}.Merge(old))
 	if _, err := w.register(adminapi.TokenRequest{Name: "next", Roles: []string{"join"}, TTL: time.Hour, Hash: access.Hash("next")}); err != nil {
 		t.Errorf("all those tokens expired over a month ago, and a new one is refused: %v", err)
+	}
+}
+
+func TestTokensThatNeverExpireLeaveRoomForOthers(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	var old access.Keyring
+	for i := range maxTokens {
+		old.Tokens = append(old.Tokens, access.Record{Hash: access.Hash(fmt.Sprint(i)), Name: fmt.Sprint("shop-", i), Revoked: true})
+	}
+	w.learn(access.Keyring{}.Merge(old))
+	create := func(role string, ttl time.Duration) error {
+		_, err := w.register(adminapi.TokenRequest{Name: role, Roles: []string{role}, TTL: ttl, Hash: access.Hash(role)})
+		return err
+	}
+	for _, role := range []string{"join", "admin"} {
+		if err := create(role, time.Hour); err != nil {
+			t.Errorf("a token with the role %s and a ttl is refused: %v", role, err)
+		}
+	}
+	if create("look", 0) == nil {
+		t.Error("the keyring has no bound")
 	}
 }
 

@@ -19,7 +19,6 @@ var scripts = []script{
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 
 	// Security.
-	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
 
 	// Jobs.
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
