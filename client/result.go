@@ -50,7 +50,7 @@ type Result struct {
 	// FailedOp is the index of that operation.
 	FailedOp int
 
-	// More reports that a scan has keys after this page.
+	// More reports that a scan may have keys after this page.
 	More bool
 
 	// Duplicate reports that the caller's request ID had been used before, and

@@ -1259,7 +1259,7 @@ func (x *ScanRequest) GetCell() string {
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	// There are keys after this page.
+	// There may be keys after this page, even if it is short.
 	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
