@@ -129,7 +129,7 @@ func (c conversions) sameRow(key, one, other string) bool {
 	}
 	a, errA := eval.ParseRow([]byte(one))
 	b, errB := eval.ParseRow([]byte(other))
-	if errA != nil || errB != nil || a.Version != b.Version || !bytes.Equal(a.Value, b.Value) {
+	if errA != nil || errB != nil || a.Version != b.Version || a.Carried != b.Carried || !bytes.Equal(a.Value, b.Value) {
 		return false
 	}
 	row := rowVersion{key, a.Version}

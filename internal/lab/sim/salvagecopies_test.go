@@ -158,23 +158,46 @@ func TestStoryASalvageListsADeleteThatAPromotedStandbyHasLost(t *testing.T) {
 	}
 }
 
+// dropDeletesByOverflow fails a home over after its backlog has lost some deletes, and 8 later writes.
+func (l *orderLog) dropDeletesByOverflow(home *site, names ...string) {
+	l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
+	l.wait(5 * time.Second)
+	for _, name := range names {
+		l.mustRun(l.watched().Home, name, kv.Op{Kind: kv.Delete})
+	}
+	for i := range 8 {
+		l.mustRun(l.watched().Home, fmt.Sprint("filler-", i), kv.Op{Kind: kv.Put, Value: make([]byte, l.settings.backlog/4)})
+	}
+	away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+	l.routes.detained = nil
+	l.failOverAtAnyLoss(home)
+	l.routes.mend(away)
+}
+
 func TestStoryASalvageListsADeleteThatAnOverflowDropped(t *testing.T) {
 	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
 		l.victim = home
 		l.placeAndWait("canceled")
 		l.placeAndWait("kept")
-		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
-		l.wait(5 * time.Second)
-		l.mustRun(l.watched().Home, "canceled", kv.Op{Kind: kv.Delete})
-		for i := range 8 {
-			l.mustRun(l.watched().Home, fmt.Sprint("filler-", i), kv.Op{Kind: kv.Put, Value: make([]byte, l.settings.backlog/4)})
-		}
-		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
-		l.routes.detained = nil
-		l.failOverAtAnyLoss(home)
-		l.routes.mend(away)
+		l.dropDeletesByOverflow(home, "canceled")
 		l.placeAndWait("new")
 		list := l.salvageOf(home)
 		l.must(len(list.written) == 8 && slices.Equal(list.maybeDeleted, []string{"canceled"}), "the salvage lists %+v", list)
+	})
+}
+
+func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenWrittenSince(t *testing.T) {
+	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.placeAndWait("canceled")
+		l.placeAndWait("kept")
+		l.dropDeletesByOverflow(home, "canceled")
+		for range 2 {
+			for _, name := range []string{"canceled", "kept", "new"} {
+				l.placeAndWait(name)
+			}
+		}
+		list := l.salvageOf(home)
+		l.must(slices.Equal(list.possibleDeletes(), []string{"canceled"}), "the salvage lists %+v", list)
 	})
 }

@@ -127,6 +127,9 @@ func (w retiredPart) describeDelete(k eval.ListedKey) (deleted fleet.DroppedWrit
 	i := slices.IndexFunc(w.BoundaryEntries, func(s fleet.BoundaryEntry) bool { return s.ShowsDelete(k.Position, k.Version) })
 	// Until a copy has been checked, its boundary entries do not say which leaders it has seen.
 	if i < 0 || !w.Ahead || w.Unchecked != 0 || k.Doubtful {
+		if k.Carried { // The version that was deleted is no longer known.
+			deleted.Version = min(deleted.Version, w.Cut+1)
+		}
 		return deleted, false
 	}
 	deleted.Version = max(deleted.Version, w.BoundaryEntries[i].From)

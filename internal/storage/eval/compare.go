@@ -22,7 +22,7 @@ type FindRows struct {
 	Rows []ListedKey
 }
 
-// ListKeys asks a home's range for a page of its keys, without those that it has written in a later epoch than the
+// ListKeys asks a home's range for a page of its keys, without those that it has created in a later epoch than the
 // retired copy's.
 type ListKeys struct {
 	Comparison
@@ -47,6 +47,9 @@ type ListedKey struct {
 	// Doubtful says that the retired copy may never have had this version: it may have followed other disks than those which
 	// had it, or has itself gone back.
 	Doubtful bool `json:",omitempty"`
+
+	// Carried says that the retired copy may have had an earlier version instead. See Row.Carried.
+	Carried bool `json:",omitempty"`
 }
 
 // KeyList answers FindRows, ListKeys and FindKeys.
@@ -99,11 +102,11 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 	answer.Place, err = e.view.reader.Dump(bounds, l.Place, comparedPage, &page)
 	for _, c := range page.Changes {
 		writtenSince := span.Role.Epoch > l.Retired && c.Row.Version > span.Backlog.Start
-		if writtenSince || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.
+		if writtenSince && !c.Row.Carried || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.
 			continue
 		}
-		inherited := mayBeAdopted || span.Gaps.inherited(c.Row.Version, l.Retired)
-		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Doubtful: inherited})
+		doubtful := writtenSince || mayBeAdopted || span.Gaps.inherited(c.Row.Version, l.Retired)
+		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Doubtful: doubtful, Carried: c.Row.Carried})
 	}
 	return answer, err
 }
@@ -114,7 +117,7 @@ func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
 	for _, k := range f.Keys {
 		// A range that has gone back takes no more shipments, so it has had every version up to its own Through. If it was
 		// once the home, it may have written and deleted later ones.
-		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > max(span.Through, span.LastWrite) && !f.AnyVersion {
+		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > max(span.Through, span.LastWrite) && !f.AnyVersion && !k.Carried {
 			continue
 		}
 		k.Doubtful = k.Doubtful || k.Version > span.Through

@@ -13,6 +13,10 @@ type Row struct {
 	Value   []byte
 	Version kv.Version
 	Expires kv.Timestamp // Zero for never.
+
+	// Carried says that the key has existed ever since an earlier epoch than the one that wrote this version. A salvage
+	// needs it to tell a key that a failover brought back from a new one.
+	Carried bool
 }
 
 func (r Row) expiredAt(now kv.Timestamp) bool { return r.Expires != 0 && r.Expires <= now }
@@ -42,6 +46,7 @@ const (
 	changeWasExpiring
 	changeSuperseded
 	changeSwept
+	changeCarried
 	changeFlags = 1<<iota - 1
 )
 
@@ -94,6 +99,9 @@ type Effects struct {
 
 // AppendRow appends the encoding of a row. It must come last in its buffer.
 func AppendRow(b []byte, row Row) []byte {
+	if row.Carried {
+		row.Version = -row.Version
+	}
 	return append(codec.AppendInt(codec.AppendInt(b, row.Version), row.Expires), row.Value...)
 }
 
@@ -101,6 +109,9 @@ func AppendRow(b []byte, row Row) []byte {
 func ParseRow(b []byte) (Row, error) {
 	r := codec.NewReader(b)
 	row := Row{Version: kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Rest()}
+	if row.Version < 0 {
+		row.Version, row.Carried = -row.Version, true
+	}
 	return row, r.Err()
 }
 
@@ -155,7 +166,7 @@ func (e *Effects) appendChanges(b []byte, changes []Change) []byte {
 		c := &changes[i]
 		b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
 		b = codec.AppendUint(b, codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|
-			codec.Flag(c.Superseded, changeSuperseded)|codec.Flag(c.Swept, changeSwept))
+			codec.Flag(c.Superseded, changeSuperseded)|codec.Flag(c.Swept, changeSwept)|codec.Flag(c.Row.Carried, changeCarried))
 		b = codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
 		b = codec.AppendBytes(b, c.Row.Value)
 	}
@@ -190,7 +201,10 @@ func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
 			Position: p, Key: key,
 			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
 			Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
-			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
+			Row: Row{
+				Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes(),
+				Carried: flags&changeCarried != 0,
+			},
 		})
 	}
 	return changes

@@ -27,7 +27,8 @@ type counter struct {
 	version kv.Version
 	expires kv.Timestamp
 	size    uint8
-	value   [31]byte
+	carried bool
+	value   [30]byte
 }
 
 // A counterName stands for a key, in one life of its replica. With 128 secret bits,
@@ -81,7 +82,7 @@ func (cs *counters) get(name counterName) (eval.Row, bool) {
 	if c == nil {
 		return eval.Row{}, false
 	}
-	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires}, true
+	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires, Carried: c.carried}, true
 }
 
 // note says what the tree holds for a key, and reports whether the cache has taken it.
@@ -93,7 +94,7 @@ func (cs *counters) note(name counterName, row eval.Row, exists bool) bool {
 		c = cs.place(name)
 	}
 	if fits {
-		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value))}
+		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value)), carried: row.Carried}
 		copy(c.value[:], row.Value)
 	}
 	return fits

@@ -306,3 +306,20 @@ func checkLopsided(t *testing.T, rows keyspace.Position, size int) {
 		}
 	}
 }
+
+func TestACarriedRowStaysSoInTheTreeAndTheCache(t *testing.T) {
+	fs := vfs.NewMem()
+	r, state := open(t, fs), stateOf(1, keyspace.Whole(1))
+	card := eval.Change{Key: []byte("card"), Row: eval.Row{Value: []byte("70"), Version: 4, Carried: true}}
+	r.apply(&state, eval.Effects{Changes: []eval.Change{card}})
+	r.must(r.Flush())
+	r.close()
+	r = open(t, fs)
+	defer r.close()
+	r.apply(&state, eval.Effects{})
+	for _, source := range []string{"tree", "cache"} {
+		if row, _, err := r.Row(1, 0, card.Key); err != nil || !row.Carried || row.Version != 4 {
+			t.Errorf("the %s has %+v: %v", source, row, err)
+		}
+	}
+}

@@ -10,7 +10,6 @@ const verdict = `BUG: .+`
 // When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
 var scripts = []script{
 	// Wrong answers.
-	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
 
 	// Crashes, hangs and outages.
 	{command: "cold-3-a-mark-closes-the-jobs-of-the-newer-disks.sh", bug: knownbug.Bug{ID: "cold-3", Symptom: verdict, ByChance: true, Soak: true}},
