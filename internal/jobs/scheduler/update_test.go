@@ -68,3 +68,46 @@ func TestAnUpdateMakesRoomForTasksThatHaveNeverRun(t *testing.T) {
 	s := newStory(t, "found 1 east", web+"count: 2, cpu: 0.5", "pass 5s", web+"count: 4, cpu: 0.25", "pass 30s")
 	s.expectUpdated(t)
 }
+
+const fullService = "run name: web, kind: service, count: 4, "
+
+// loseTasks fills four machines with a service, and kills those of some tasks.
+func loseTasks(t *testing.T, indices ...int) *story {
+	s := newStory(t, "found 4 east", fullService+"cpu: 0.8, command: [serve]", "pass 5s")
+	for _, index := range indices {
+		s.runs[job.TaskID{Job: "web", Index: index}][0].machine.kill()
+	}
+	s.play("pass 20s")
+	return s
+}
+
+func TestAnUpdateToSmallerTasksMakesRoomForLostOnes(t *testing.T) {
+	for _, lost := range [][]int{{0}, {1}, {3}, {0, 1}, {1, 3}} {
+		s := loseTasks(t, lost...)
+		s.play(fullService+"cpu: 0.25, command: [serve]", "pass 300ms", "kill-leader east")
+		if least := s.leastHealthy(40 * time.Second); least < 3-len(lost) {
+			t.Errorf("with the tasks %v lost, the update left %d healthy", lost, least)
+		}
+		s.expectUpdated(t)
+	}
+}
+
+func TestABadUpdateGoesNoFurtherBesideALostTask(t *testing.T) {
+	for change, want := range map[string]int{
+		"cpu: 0.9, command: [serve]":                3, // It makes no room.
+		"cpu: 0.8, command: [serve, v2]":            3,
+		"cpu: 0.25, memory: 1GiB, command: [serve]": 3,
+		"cpu: 0.1, command: [ail]":                  3, // The lost task fits, and tries the version out.
+		"cpu: 0.1, command: [fail]":                 3,
+		"cpu: 0.25, command: [ail]":                 2,
+		"cpu: 0.7, command: [fail]":                 2,
+	} {
+		for lost := range 4 {
+			s := loseTasks(t, lost)
+			s.play(fullService + change)
+			if least := s.leastHealthy(30 * time.Second); least != want {
+				t.Errorf("with task %d lost, an update to %q left %d healthy, and not %d", lost, change, least, want)
+			}
+		}
+	}
+}

@@ -173,6 +173,7 @@ type TaskStatus struct {
 	Node       string         `json:"node"`
 	LeaseEpoch job.LeaseEpoch `json:"lease_epoch"`
 	Reason     string         `json:"reason,omitempty"`
+	NoRoom     bool           `json:"no_room,omitempty"` // It is queued, and waits for nothing but a node.
 
 	Runs     int    `json:"runs"`     // Leases granted.
 	Failures int    `json:"failures"` // Runs that cost a retry.

@@ -38,7 +38,10 @@ func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
 	case leased:
 		t.lease.describe(&s)
 	case queued:
-		s.Cell, s.Node, s.Reason = t.board().cell, "", t.waitsFor(explained)
+		s.Cell, s.Node, s.Reason = t.board().cell, "", t.waitsFor()
+		if s.NoRoom = s.Reason == ""; s.NoRoom {
+			s.Reason = t.whyNoRoom(explained)
+		}
 		if t.Reason != "" && !t.Stopping {
 			s.Reason += "; its last run ended: " + t.Reason
 		}
@@ -69,7 +72,8 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 	}
 }
 
-func (t *task) waitsFor(explained map[Demand]string) string {
+// waitsFor says what a queued task waits for, unless that is only room.
+func (t *task) waitsFor() string {
 	switch b, d := t.board(), t.part.shard; {
 	case d.Waiting():
 		return d.explainWait()
@@ -81,8 +85,13 @@ func (t *task) waitsFor(explained map[Demand]string) string {
 		return "it is offered to " + t.lease.node.name
 	case !t.ready():
 		return fmt.Sprintf("it may run again in %v", max(0, t.wakeAt-b.now).Round(100*time.Millisecond))
-	case explained[t.demand()] == "":
-		explained[t.demand()] = b.explain(t.line)
+	}
+	return ""
+}
+
+func (t *task) whyNoRoom(explained map[Demand]string) string {
+	if explained[t.demand()] == "" {
+		explained[t.demand()] = t.board().explain(t.line)
 	}
 	return explained[t.demand()]
 }

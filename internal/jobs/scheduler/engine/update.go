@@ -31,7 +31,7 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 		if len(j.Older) == 0 {
 			last.Below = job.MaxCount
 		}
-		j.Updated, j.Early, j.Older = 0, nil, slices.Concat([]Stage{last}, j.Older)
+		j.Updated, j.Early, j.Stranded, j.Older = 0, nil, 0, slices.Concat([]Stage{last}, j.Older)
 		j.roll(oneIf(spec.Update.Parallel >= spec.Count)*spec.Count, nil) // If all may be down at once, their health does not matter.
 	}
 	if len(j.Older) > maxStages {
@@ -42,7 +42,7 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 	return nil
 }
 
-func (j *Job) endUpdate() { j.Updated, j.Early, j.Older = 0, nil, nil }
+func (j *Job) endUpdate() { j.Updated, j.Early, j.Stranded, j.Older = 0, nil, 0, nil }
 
 // newest returns the stage of Spec's template, during an update.
 func (j *Job) newest() Stage {
@@ -80,7 +80,7 @@ func (d *Shard) Updating() []string {
 
 // Roll takes an update as far as it may go, given the status of its tasks in order, from the first. It returns false if it
 // needs to see more of them. Tasks that are down are replaced first, and a healthy one only while fewer than
-// Update.Parallel are out of service.
+// Update.Parallel are out of service. Those that wait for the room which the update frees do not count.
 func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
 	p := d.parts[name]
 	if p == nil || len(p.Older) == 0 {
@@ -89,7 +89,8 @@ func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
 	j := p.Job
 	tasks = tasks[:min(len(tasks), j.Spec.Count)]
 	replacing, down := p.outOfService(tasks)
-	allowed := j.Spec.Update.Parallel - len(replacing)
+	// A task that the update has stopped itself must count even if it finds no room, or the update could stop them all.
+	allowed := j.Spec.Update.Parallel - len(replacing) + min(j.Stranded, countWithNoRoom(replacing))
 	switch {
 	case allowed <= 0:
 		return true
@@ -104,10 +105,27 @@ func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
 		down = nil
 	}
 	j.roll(p.nextTurn(tasks, down, allowed-len(down)), p.firstToReplace(down, min(allowed, maxEarly)))
+	if p.shrinks() {
+		j.Stranded += countWithNoRoom(slices.DeleteFunc(down, func(t adminapi.TaskStatus) bool { return !j.newest().has(t.Index) }))
+	}
 	if j.Updated > p.Updated || len(j.Early) > len(p.Early) {
 		p.revise(j)
 	}
 	return true
+}
+
+func countWithNoRoom(tasks []adminapi.TaskStatus) (count int) {
+	for _, t := range tasks {
+		count += oneIf(t.NoRoom)
+	}
+	return count
+}
+
+// shrinks reports whether an update frees room, and each new task fits where the old one ran.
+func (p *part) shrinks() bool {
+	needs := p.versions[0].needs
+	return slices.ContainsFunc(p.versions, func(v version) bool { return v.needs != needs }) &&
+		!slices.ContainsFunc(p.versions, func(v version) bool { return !covers(v.needs, needs) })
 }
 
 // outOfService returns the tasks that an update has reached and that have yet to settle, and the others that are down.
