@@ -51,15 +51,18 @@ func (w *Manager) Watch(g access.Grant, revoked func()) (stop func()) {
 	return w.ring.watch(g.Basis, revoked)
 }
 
-// TaskToken returns the token for a task that runs on this node. With TLS the node's
+// TaskToken is the fence.Issuer for the tasks that run on this node. With TLS the node's
 // own key signs it, so a node that is removed takes no secret with it.
-func (w *Manager) TaskToken(claims fence.Claims) string {
+func (w *Manager) TaskToken(claims fence.Claims, revocations int) string {
 	if !w.SpeaksTLS() {
 		return claims.Token(w.cfg.NodeSecret)
 	}
-	generation := w.ring.get().JobNow(claims.Task.Job).Generation
+	generation := max(revocations, w.Revocations(claims.Task.Job))
 	return w.creds.Load().Endorse(fmt.Sprint(claims.Encode(), ".", generation))
 }
+
+// Revocations returns how often the tokens of a job's tasks have been revoked, as far as this node knows.
+func (w *Manager) Revocations(job string) int { return w.ring.get().JobNow(job).Generation }
 
 func (w *Manager) checkTask(token string) (access.Grant, error) {
 	verified, ok := w.tasks.get(token)

@@ -181,12 +181,23 @@ func schedulerAt(t *testing.T, date time.Time) (*engine.Board, func(...job.Repor
 	return board, checkIn
 }
 
+func TestATasksTokenOutlivesOnlyTheRevocationsThatItsSchedulerKnew(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	token := w.TaskToken(claimsAt(time.Now()), 1)
+	for _, want := range []error{nil, access.ErrTaskToken} {
+		w.learn(access.Keyring{Jobs: newRemoval("shop")})
+		if _, err := w.Check(token); err != want {
+			t.Errorf("after %d revocations: got %v, want %v", w.Revocations("shop"), err, want)
+		}
+	}
+}
+
 // A node keeps a forwarder for each spelling, and has 256 for all tasks together.
 func TestATasksTokenHasOneSpelling(t *testing.T) {
 	w, _ := openLoneSigner(t)
 	pin, accepted := w.creds.Load().Pin(), 0
 	for range 20 {
-		token := strings.TrimSuffix(w.TaskToken(claimsAt(time.Now())), pin.Seal(""))
+		token := strings.TrimSuffix(w.TaskToken(claimsAt(time.Now()), 0), pin.Seal(""))
 		for i := range 50 {
 			if _, err := w.Check(pin.Seal(fmt.Sprint(token, "!", i))); err == nil {
 				accepted++

@@ -40,6 +40,9 @@ type Claims struct {
 	job.Delegation
 }
 
+// An Issuer makes a task's token, which outlives at least so many revocations of its job's tokens.
+type Issuer func(claims Claims, revocations int) string
+
 // tokenPrefix has the version of the format. The rest of a token is the Claims in
 // JSON, a dot, and the signature of all that comes before the dot.
 const tokenPrefix = "cellstone-task-2."

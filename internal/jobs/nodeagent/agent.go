@@ -34,7 +34,7 @@ const (
 type Config struct {
 	Cell, Node string
 	NodeID     cell.NodeID
-	Token      func(fence.Claims) string // Makes a task's.
+	Token      fence.Issuer
 	Runner     job.Runner
 }
 
@@ -130,7 +130,7 @@ func (tn *Agent) obey(order job.Order, askedAt time.Duration) {
 	if order.Spec != nil {
 		holder := fence.Holder{Cell: cmp.Or(order.Cell, tn.config.Cell), Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
 		holder.Granted = order.Granted
-		token := tn.config.Token(fence.Claims{Holder: holder, Delegation: order.Spec.Delegation})
+		token := tn.config.Token(fence.Claims{Holder: holder, Delegation: order.Spec.Delegation}, order.Revocations)
 		l.Spec = *order.Spec
 		l.Boot = order.Boot
 		l.Env = map[string]string{job.EnvToken: token}

@@ -26,6 +26,7 @@ type machine struct {
 	rate      float64
 	hung      bool // It takes tasks, and starts none.
 	running   []*run
+	outlived  []int // How many revocations each token that it made was to outlive.
 }
 
 // A run is what became of one lease.
@@ -59,9 +60,14 @@ func (w *world) machineNamed(name string) *machine {
 func (m *machine) boot() {
 	m.kill()
 	m.fitness.Boot++
-	m.process, m.nodeAgent = m.spawn(m.site), nodeagent.New(nodeagent.Config{Cell: m.site.name, Node: m.name, NodeID: m.id, Runner: m, Token: func(c fence.Claims) string { return c.Token("") }})
+	m.process, m.nodeAgent = m.spawn(m.site), nodeagent.New(nodeagent.Config{Cell: m.site.name, Node: m.name, NodeID: m.id, Runner: m, Token: m.issue})
 	m.process.rate = m.rate
 	m.process.tasks.Go(m.nodeAgent.Run)
+}
+
+func (m *machine) issue(claims fence.Claims, revocations int) string {
+	m.outlived = append(m.outlived, revocations)
+	return claims.Token("")
 }
 
 func (m *machine) kill() {

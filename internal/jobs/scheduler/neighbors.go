@@ -186,6 +186,7 @@ func (s *Scheduler) deliver(t *actor.Task, handoff engine.Handoff) (none struct{
 	if err != nil {
 		return none, err
 	}
+	s.learnRevocations(handoff)
 	// The sender repeats a handoff until it is acknowledged, and each repeat waits for the seals of the first.
 	key := fmt.Sprintf("handoff %x %d", handoff.Digest(), handoff.Last) // No job has such a name.
 	if f.Reserve(handoff) && !s.await(t, f, f.sealFor(key+" reserved", methodDeliver, false, t.Now())) {

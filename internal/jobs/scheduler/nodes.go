@@ -45,7 +45,7 @@ func (s *Scheduler) answer(t *actor.Task, node string, visit *engine.Visit, rela
 		}
 		return visit.Stored()
 	})
-	return s.board(t).Orders(visit), nil
+	return s.withRevocations(s.board(t).Orders(visit)), nil
 }
 
 // strike returns once no successor could think a node silent.

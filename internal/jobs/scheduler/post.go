@@ -209,6 +209,7 @@ func (k *carrier) send(t *actor.Task, handoff engine.Handoff) {
 }
 
 func (k *carrier) callDeliver(t *actor.Task, handoff engine.Handoff) error {
+	handoff.Revocations = k.revocationsIn(handoff)
 	receiver := k.shardRoutes.home(handoff.To)
 	_, err := actor.Call[struct{}](t, actor.CellLeader(receiver), methodDeliver, handoff, k.shardRoutes.timeout(receiver))
 	return err

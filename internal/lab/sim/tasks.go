@@ -28,7 +28,7 @@ func (d *actorLoop) jobs() *actorhost.Jobs {
 	}
 	m.runner.Boot()
 	m.runner.OnNews(d.checkIn)
-	return &actorhost.Jobs{Node: m.String(), NodeID: m.id, Token: func(c fence.Claims) string { return c.Token(secret) }, Runner: m.runner, Cell: d}
+	return &actorhost.Jobs{Node: m.String(), NodeID: m.id, Token: func(c fence.Claims, _ int) string { return c.Token(secret) }, Runner: m.runner, Cell: d}
 }
 
 func (d *actorLoop) checkIn() { d.post(func() { d.actorHost.CheckIn() }) }

@@ -57,4 +57,7 @@ type Order struct {
 	Pool    string    `json:"pool,omitempty"`
 	Granted GrantTime `json:"granted,omitempty"`
 	Cell    string    `json:"cell,omitempty"` // That granted it, unless that is the node's own.
+
+	// Revocations is how often the job's tokens have been revoked. The node may have yet to hear of the last.
+	Revocations int `json:"revocations,omitempty"`
 }

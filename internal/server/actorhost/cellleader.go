@@ -107,7 +107,7 @@ func (l *Host) openSpanManager(t *actor.Task) (*spanmanager.Manager, error) {
 
 func (l *Host) openScheduler(t *actor.Task, spanManager *spanmanager.Manager) (*scheduler.Scheduler, error) {
 	c := l.config
-	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
+	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Revocations: c.Jobs.Revocations, Rand: c.Rand, Logger: c.Logger}
 	if !c.Alone {
 		config.ColdStart = !spanManager.Warm()
 		config.Waits = func() []fleet.Wait { return l.waits }

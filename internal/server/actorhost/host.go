@@ -88,9 +88,11 @@ type Config struct {
 type Jobs struct {
 	Node   string // Its name.
 	NodeID cell.NodeID
-	Token  func(fence.Claims) string // Makes a task's.
+	Token  fence.Issuer
 	Runner job.Runner
 	Cell   scheduler.Cell
+
+	Revocations func(job string) int // See scheduler.Config.
 }
 
 // A Host is not safe for concurrent use. Call Run after any other method.

@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	listeners.openRedis()
 
 	var parts sync.WaitGroup
-	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
+	plane.fleet = newActorLoop(plane, member, listeners.credentialManager)
 	plane.fleet.auditLog = listeners.events
 	parts.Go(plane.fleet.run)
 	parts.Go(func() { end(serve(life, listener, listeners)) })

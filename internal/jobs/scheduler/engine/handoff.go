@@ -26,6 +26,8 @@ type Handoff struct {
 	To    ShardID        `json:"to"`
 	Last  job.LeaseEpoch `json:"last"`
 	Items []Item         `json:"items"`
+
+	Revocations map[string]int `json:"revocations,omitempty"` // By job, as in a job.Order. It is not stored.
 }
 
 // An Item is the part of a Handoff that is about one job.
