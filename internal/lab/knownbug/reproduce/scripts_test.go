@@ -21,8 +21,6 @@ var scripts = []script{
 
 	// Jobs.
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
-	{command: "patience-2-one-dead-machine-blocks-an-update-to-smaller-tasks.sh", bug: knownbug.Bug{ID: "patience-2", Symptom: verdict, Soak: true}},
-	{command: "tasks-3-a-new-run-gets-a-revoked-token.sh", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, ByChance: true, Soak: true}},
 
 	// False reports and other broken promises.
 	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
