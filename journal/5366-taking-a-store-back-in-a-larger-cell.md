@@ -1,7 +1,7 @@
 # Taking a store back in a larger cell
 
 - Bug: restores-2
-- Status: open. No fix was tried.
+- Status: fixed in another way, in [5521](5521-replicas-are-copied-back-from-a-store-set-aside.md)
 - Found by: an independent test of restores
 
 A store that was set aside for a passing read fault is taken back only while its successor has no replica. In a cell of six the metadata range keeps its majority, and sends one at once.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
@@ -80,6 +81,35 @@ func TestACellServesAgainOnceAReadFaultHasPassed(t *testing.T) {
 	sh.run("dev", "restart", "east-1-n1", "east-1-n2", "--timeout=1s")
 	sh.eventually("both stores are set aside", func() bool { return isThere(first) && isThere(second) })
 	sh.ok("dev", "heal")
+	sh.insist("get", "k").has(`{"value": "v"}`)
+}
+
+func TestARangeServesAgainAfterAReadFaultThoughOthersWereRebuilt(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=5", "--batch=0") // The metadata range keeps its majority.
+	sh.ok("put", "k", "v")
+	sh.awaitSettled()
+	replicas := sh.insist("locate", "k").object()["replicas"].([]any)
+	faulty := fmt.Sprint(replicas[0], " ", replicas[1])
+	damaged := []string{sh.damagedStoreOf(replicas[0].(string)), sh.damagedStoreOf(replicas[1].(string))}
+	sh.dev("kill "+faulty, "disk "+faulty+" --fail-reads=*.sst")
+	sh.run(strings.Fields("dev restart --timeout=1s " + faulty)...)
+	sh.eventually("both stores are set aside", func() bool { return isThere(damaged[0]) && isThere(damaged[1]) })
+	sh.dev("kill " + faulty)
+	hidden := func(dir string) string { return filepath.Join(filepath.Dir(dir), "hidden") }
+	for _, dir := range damaged {
+		sh.must(os.Rename(dir, hidden(dir))) // They stay unreadable, while the new stores are not.
+	}
+	sh.dev("heal", "restart "+faulty)
+	for _, dir := range damaged {
+		sh.eventually("the new store has a replica", func() bool {
+			tables, _ := filepath.Glob(filepath.Join(filepath.Dir(dir), "store", "*.sst"))
+			return len(tables) > 0
+		})
+	}
+	for _, dir := range damaged {
+		sh.must(os.Rename(hidden(dir), dir))
+	}
 	sh.insist("get", "k").has(`{"value": "v"}`)
 }
 

@@ -23,6 +23,8 @@ type scriptedNode struct {
 	host   *multiraft.Host
 	now    time.Duration
 	writes int // How many the host has started.
+
+	hasStoreAside bool
 }
 
 func newScriptedNode(t *testing.T) *scriptedNode {
@@ -44,7 +46,7 @@ func (n *scriptedNode) startHost(shell multiraft.Shell, fs vfs.FS, log *raftlog.
 		Self: 1, Log: log, Store: rows, Shell: shell, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 		Checkpoints: checkpoint.Folder{FS: fs, Dir: "checkpoints"},
 		Stopwatch:   func() time.Duration { return n.now },
-		Silence:     150 * time.Millisecond,
+		Silence:     150 * time.Millisecond, HasStoreAside: n.hasStoreAside,
 	}, celltime.Reading{Mono: n.now})
 	n.Halt(err)
 }

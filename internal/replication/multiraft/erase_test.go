@@ -233,7 +233,18 @@ func TestAStoppingNodeTriesEachCheckpointOnceAndFinishesAfterARestart(t *testing
 
 // The node's own store was set aside, and needs that log if it is taken back.
 func TestANodeWithAnEmptyStoreKeepsItsLog(t *testing.T) {
-	n := newLoneNode(t, new(cell.Map))
+	newLoneNode(t, new(cell.Map)).mustKeepAnOvergrownLog()
+}
+
+func TestANodeWithAStoreSetAsideKeepsItsLogWhileItIsRebuilt(t *testing.T) {
+	n := &loneNode{scriptedNode: scriptedNode{t: t, hasStoreAside: true}, fs: vfs.NewMem()}
+	n.start(new(cell.Map))
+	t.Cleanup(n.stop)
+	n.run(func() { n.host.Create(cell.NewRange(3, keyspace.Whole(3), []cell.NodeID{1, 2, 3})) })
+	n.mustKeepAnOvergrownLog()
+}
+
+func (n *loneNode) mustKeepAnOvergrownLog() {
 	old := n.log.Attach(2, cell.NewReplicaID(1, 1), raftlog.Position{Term: 1, Index: 1})
 	for index := uint64(2); !n.log.Overgrown(); index++ {
 		old.Save(&pb.Message{Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(index), Data: make([]byte, 16<<10)}}})
@@ -244,6 +255,6 @@ func TestANodeWithAnEmptyStoreKeepsItsLog(t *testing.T) {
 	n.stop()
 	n.start(new(cell.Map))
 	if !n.log.Overgrown() {
-		t.Error("the log has lost its oldest segments")
+		n.t.Error("the log has lost its oldest segments")
 	}
 }

@@ -1,8 +1,11 @@
 package multiraft
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -45,15 +48,34 @@ const leaderMemory = 10 * time.Second
 // of. A leader has every committed write, so a store that the node has set aside is then no range's last copy.
 func (h *Host) AllRangesAreLed() bool {
 	for id := range h.roster.placed {
-		at, heard := h.ledAt[id]
-		led := heard && h.now.Mono-at < leaderMemory
-		if s := h.roster.byID[id]; s != nil {
-			leader, _ := s.Leader()
-			led = leader != 0 && s.Sound()
-		}
-		if !led {
+		if !h.isLed(id) {
 			return false
 		}
 	}
 	return h.confirmed != nil && !h.replaying
+}
+
+func (h *Host) isLed(id cell.RangeID) bool {
+	if s := h.roster.byID[id]; s != nil {
+		leader, _ := s.Leader()
+		return leader != 0 && s.Sound()
+	}
+	at, heard := h.ledAt[id]
+	return heard && h.now.Mono-at < leaderMemory
+}
+
+// MissingAndUnled returns the bounds of the ranges that belong on this node, and that have neither a replica here nor a
+// leader to send one. It makes do with an unconfirmed map, because the metadata range may be among them.
+func (h *Host) MissingAndUnled() (missing []keyspace.Bounds) {
+	for _, p := range cmp.Or(h.confirmed, h.known, new(cell.Map)).Ranges {
+		if _, placed := p.ReplicaOn(h.config.Self); placed && h.roster.byID[p.ID] == nil && !h.isLed(p.ID) {
+			missing = append(missing, p.Bounds)
+		}
+	}
+	return missing
+}
+
+// needsOldLog reports whether the log should grow rather than be trimmed.
+func (h *Host) needsOldLog() bool {
+	return (h.sender.NeedsLog() || h.config.HasStoreAside && !h.roster.whole) && h.fitness.space == Roomy
 }

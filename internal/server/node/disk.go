@@ -62,14 +62,18 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 	if err != nil {
 		return nil, nil, err
 	}
-	s, err := store.Open(store.Options{
-		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CompactionFloor: cfg.storeFloor(), FilterFileFloor: cfg.filterFileFloor(),
-		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
-		FetchMemory: int(cfg.fetchMemory()),
-	})
+	s, err := store.Open(storeOptions(fs, cfg, failed))
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	return log, s, nil
+}
+
+func storeOptions(fs vfs.FS, cfg Config, failed func(error)) store.Options {
+	return store.Options{
+		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
+		CompactionFloor: cfg.storeFloor(), FilterFileFloor: cfg.filterFileFloor(),
+		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
+		FetchMemory: int(cfg.fetchMemory()),
+	}
 }

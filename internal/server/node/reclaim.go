@@ -25,9 +25,6 @@ func (p *plane) reclaimSpace() {
 		if err != nil {
 			return
 		}
-		if p.storeToTakeBack() != "" {
-			p.fail(errReadableAgain)
-		}
 		if led, _ := ask(p.ctx, p.loop, (*multiraft.Host).AllRangesAreLed); !led {
 			unledAt = now
 		}

@@ -1,24 +1,15 @@
 package node
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cellstone/cellstone/internal/storage/raftlog"
 )
 
-const (
-	damagedDir = storeDir + ".damaged"
-
-	// unreadableFile holds the failedRead for which a store was set aside, until its successor has a replica.
-	unreadableFile = "unreadable.json"
-)
-
-var errReadableAgain = fmt.Errorf("%w, but the store that was set aside can be read again", ErrDisk)
+const damagedDir = storeDir + ".damaged"
 
 func (p *plane) pathOf(name string) string { return filepath.Join(p.cfg.DataDir, name) }
 
@@ -32,11 +23,10 @@ func (p *plane) setStoreAside(read *failedRead) error {
 	for i := 2; slices.Contains(names, name); i++ {
 		name = fmt.Sprint(damagedDir, ".", i)
 	}
-	switch {
-	case read == nil:
-		err = p.fs.RemoveAll(p.pathOf(unreadableFile))
-	case !slices.Contains(names, unreadableFile): // Otherwise this store is empty, and the earlier one is to be taken back.
-		err = p.noteUnreadable(failedRead{filepath.Join(p.pathOf(name), filepath.Base(read.Path)), read.Offset, read.Size})
+	if read == nil {
+		err = p.saveUnreadable(unreadableStores{})
+	} else {
+		err = p.noteUnreadable(name, *read)
 	}
 	if err != nil {
 		return err
@@ -45,44 +35,15 @@ func (p *plane) setStoreAside(read *failedRead) error {
 	return p.fs.Rename(p.pathOf(storeDir), p.pathOf(name))
 }
 
-func (p *plane) noteUnreadable(read failedRead) error {
-	file, err := p.fs.Create(p.pathOf(unreadableFile), vfs.WriteCategoryUnspecified)
+// noteUnreadable records the read for which the store is about to be moved to a folder. See takeback.go.
+func (p *plane) noteUnreadable(folder string, read failedRead) error {
+	logStart, err := raftlog.FirstFile(p.fs, p.pathOf(logDir))
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(read), file.Sync(), file.Close())
-}
-
-// storeToTakeBack returns the folder of a store that was set aside for a fault that has passed, or "". The open store
-// must have had no replica, so that to go back is the same as if the node had been down meanwhile.
-func (p *plane) storeToTakeBack() string {
-	file, err := p.fs.Open(p.pathOf(unreadableFile))
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	replicas, tombstones, err := p.store.Replicas()
-	if len(replicas)+len(tombstones) > 0 {
-		p.fs.Remove(p.pathOf(unreadableFile)) // If this fails, the next call tries again.
-		return ""
-	}
-	var read failedRead
-	if err != nil || json.NewDecoder(file).Decode(&read) != nil || read.Size < 0 || read.repeat(p.fs) != nil {
-		return ""
-	}
-	return p.pathOf(filepath.Base(filepath.Dir(read.Path)))
-}
-
-// takeStoreBack leaves the log and the store closed.
-func (p *plane) takeStoreBack(dir string) error {
-	p.cfg.Logger.Warn("taking back the store that was set aside, because it can be read again", "from", dir)
-	if err := errors.Join(p.log.Close(), p.store.Close(), p.fs.RemoveAll(p.pathOf(storeDir))); err != nil {
-		return err
-	}
-	if err := p.fs.Rename(dir, p.pathOf(storeDir)); err != nil {
-		return err
-	}
-	return p.fs.Remove(p.pathOf(unreadableFile))
+	read.Path = filepath.Join(p.pathOf(folder), filepath.Base(read.Path))
+	earlier := slices.DeleteFunc(p.loadUnreadable().Stores, func(s unreadableStore) bool { return s.folder() == folder })
+	return p.saveUnreadable(unreadableStores{Stores: append(earlier, unreadableStore{read, logStart})})
 }
 
 func (p *plane) deleteDamaged() {

@@ -49,6 +49,16 @@ func (f *files) list() (segments []segment, err error) {
 	return segments, err
 }
 
+// FirstFile names the oldest file of the log in a folder, or is empty. While it stays the same, nothing has been trimmed.
+func FirstFile(fs vfs.FS, dir string) (string, error) {
+	f := files{fs: fs, dir: dir}
+	segments, err := f.list()
+	if len(segments) == 0 {
+		return "", err
+	}
+	return fs.PathBase(f.path(segments[0])), err
+}
+
 func (f *files) read(s segment) ([]byte, error) {
 	file, err := f.fs.Open(f.path(s))
 	if err != nil {

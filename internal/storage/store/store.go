@@ -50,6 +50,7 @@ type Options struct {
 	BufferSize   int // Zero for half a memtable.
 	FetchMemory  int // Zero for DefaultFetchMemory.
 	MaxOpenFiles int
+	ReadOnly     bool
 	Logger       *slog.Logger
 
 	// Failed is called, on any goroutine, when a flush, a compaction or a rewrite fails or
@@ -206,6 +207,7 @@ func pebbleOptions(o Options) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		ReadOnly:                    o.ReadOnly,
 		DisableWAL:                  true,
 		CacheSize:                   o.CacheSize - o.CacheSize/5 - o.CacheSize/8,
 		MemTableSize:                o.MemTableSize,

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/storage/store"
+)
+
+// An unluckyNode is a plane that has only its disk open. Each of its ranges is a whole table of the same number.
+type unluckyNode struct {
+	*plane
+	t *testing.T
+}
+
+func newUnluckyNode(t *testing.T) unluckyNode {
+	cfg := Config{DataDir: "/data", Logger: slog.New(slog.DiscardHandler), NoDiskReserve: true}.withDefaults()
+	n := unluckyNode{newPlane(t.Context(), nil, cfg, vfs.NewMem(), nil), t}
+	n.must(n.openLogAndStore(cfg))
+	n.must(n.log.Take().Perform())
+	t.Cleanup(n.closeDisk)
+	return n
+}
+
+func (n unluckyNode) must(err error) {
+	if n.t.Helper(); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n unluckyNode) closeDisk() { n.must(errors.Join(n.log.Close(), n.store.Close())) }
+
+func (n unluckyNode) restartAfter(step func() error) {
+	n.closeDisk()
+	n.must(step())
+	n.must(n.openLogAndStore(n.cfg))
+}
+
+func (n unluckyNode) hold(index uint64, ranges ...cell.RangeID) {
+	for _, id := range ranges {
+		state := store.State{Range: cell.NewRange(id, keyspace.Whole(keyspace.TableID(id)), []cell.NodeID{1}), Index: index}
+		n.must(n.store.Apply([]store.Update{{State: state, Reshaped: true}}))
+	}
+	n.must(n.store.Flush())
+}
+
+// failToRead sets the store aside for a file that is missing until the fault passes.
+func (n unluckyNode) failToRead() {
+	n.restartAfter(func() error { return n.setStoreAside(&failedRead{Path: "faulty"}) })
+}
+
+func (n unluckyNode) passFault(folder string, wanted ...keyspace.TableID) {
+	u := n.loadUnreadable()
+	for _, table := range wanted {
+		u.Wanted = append(u.Wanted, keyspace.Whole(table))
+	}
+	file, err := n.fs.Create("/data/"+folder+"/faulty", vfs.WriteCategoryUnspecified)
+	n.must(err)
+	n.restartAfter(func() error { return errors.Join(file.Close(), n.saveUnreadable(u)) })
+}
+
+func (n unluckyNode) expect(want string) {
+	states, _, err := n.store.Replicas()
+	n.must(err)
+	var got []string
+	for _, s := range states {
+		got = append(got, fmt.Sprintf("%d@%d", s.Range.ID, s.Index))
+	}
+	if n.t.Helper(); fmt.Sprint(got) != want {
+		n.t.Fatalf("the store has the ranges and indexes %v, not %s", got, want)
+	}
+}
+
+func TestOnlyMissingAndWantedReplicasAreCopiedBack(t *testing.T) {
+	n := newUnluckyNode(t)
+	n.hold(10, 2, 3, 4)
+	n.failToRead()
+	n.hold(20, 2)
+	n.passFault("store.damaged", 2, 3)
+	n.expect("[2@20 3@10]")
+}
+
+func TestAnOlderStoreIsNotTakenBackInPlaceOfANewerOne(t *testing.T) {
+	n := newUnluckyNode(t)
+	n.hold(10, 2)
+	n.failToRead()
+	n.hold(20, 2)
+	n.failToRead()
+	n.passFault("store.damaged")
+	n.expect("[]")
+	n.passFault("store.damaged.2")
+	n.expect("[2@20]")
+}
+
+func TestAStoreIsTakenBackPastAnEmptyOneThatFailedToo(t *testing.T) {
+	n := newUnluckyNode(t)
+	n.hold(10, 2)
+	n.failToRead()
+	n.failToRead()
+	n.passFault("store.damaged")
+	n.passFault("store.damaged.2")
+	n.expect("[2@10]")
+}
+
+func TestNothingIsTakenBackOnceTheLogHasBeenTrimmed(t *testing.T) {
+	n := newUnluckyNode(t)
+	n.hold(10, 2, 3)
+	n.failToRead()
+	n.hold(20, 2)
+	n.restartAfter(func() error { return n.fs.Rename("/data/log/0000000001.log", "/data/log/0000000009.log") })
+	n.passFault("store.damaged", 3)
+	n.expect("[2@20]")
+}
