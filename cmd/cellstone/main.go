@@ -18,6 +18,7 @@ func main() {
 	for _, secret := range cli.SecretFlags {
 		proc.HideFlag("--" + secret) // Tasks can read command lines.
 	}
+	proc.Resume()
 
 	// The first signal asks the command to finish. A second ends it at once.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

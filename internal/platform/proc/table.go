@@ -18,19 +18,26 @@ type Table struct {
 // List reads the table. It leaves out processes that have exited.
 func List() Table {
 	t := Table{children: map[int][]Process{}}
+	for p, s := range everyProcess {
+		if !s.exited() {
+			t.All = append(t.All, p)
+			t.children[s.parent] = append(t.children[s.parent], p)
+		}
+	}
+	return t
+}
+
+func everyProcess(yield func(Process, stat) bool) {
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if err != nil {
 			continue
 		}
-		if s, ok := readStat("/proc/" + entry.Name()); ok && !s.exited() {
-			p := Process{PID: pid, Started: s.started}
-			t.All = append(t.All, p)
-			t.children[s.parent] = append(t.children[s.parent], p)
+		if s, ok := readStat("/proc/" + entry.Name()); ok && !yield(Process{PID: pid, Started: s.started}, s) {
+			return
 		}
 	}
-	return t
 }
 
 // Below returns the descendants of a process, parents first.

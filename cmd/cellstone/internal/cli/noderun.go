@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/cellstone/cellstone/internal/platform/proc"
 	"github.com/cellstone/cellstone/internal/server/node"
 )
 
@@ -101,6 +102,6 @@ func startAfresh(ctx context.Context, cause error) error {
 	case <-ctx.Done():
 		return cause
 	case <-time.After(time.Second):
-		return errors.Join(cause, syscall.Exec("/proc/self/exe", os.Args, os.Environ()))
+		return errors.Join(cause, proc.Replace())
 	}
 }
