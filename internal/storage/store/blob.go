@@ -97,11 +97,11 @@ func disguise(name string, err error) error {
 
 // checkBlobCount makes up for Pebble's checking only that its tables are all there.
 // Names are the folder's, from before it was opened.
-func checkBlobCount(db *pebble.DB, names []string) error {
-	m, found := db.Metrics(), len(slices.DeleteFunc(names, func(name string) bool { return !isBlob(name) }))
+func checkBlobCount(metrics func() *pebble.Metrics, names []string) error {
+	m, found := metrics(), len(slices.DeleteFunc(names, func(name string) bool { return !isBlob(name) }))
 	// Only a compaction can have added blob files since then. Metrics reads its count of compactions, waits for the
 	// manifest, and then counts the files. So only a second call shows every compaction whose files the first counted.
-	if uint64(found) < m.BlobFiles.LiveCount && db.Metrics().Compact.Count == 0 {
+	if uint64(found) < m.BlobFiles.LiveCount && metrics().Compact.Count == 0 {
 		return corrupt(fmt.Errorf("it has %d of its %d blob files", found, m.BlobFiles.LiveCount))
 	}
 	return nil

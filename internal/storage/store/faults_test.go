@@ -299,7 +299,7 @@ func TestDebtComesToOneBeforeCompactionsStallWrites(t *testing.T) {
 		r.apply(&state, filling("v", edges...))
 		r.must(r.Flush())
 	}
-	layers := int(r.db.Metrics().Levels[0].Sublevels)
+	layers := int(r.metrics().Levels[0].Sublevels)
 	if !stalled.Stop() || steps < 12 || layers >= r.options.L0StopWritesThreshold {
 		t.Fatalf("the debt rose to %v in %d steps, and there are %d layers", r.Debt(), steps, layers)
 	}

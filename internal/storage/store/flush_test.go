@@ -18,7 +18,7 @@ import (
 // awaitMetrics waits for a condition, because Pebble's own goroutines may hold a file or a memtable for a moment.
 func (r rig) awaitMetrics(failure string, holds func(*pebble.Metrics) bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !holds(r.db.Metrics()); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); !holds(r.metrics()); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.t.Errorf("%s", failure)
 			return
@@ -97,7 +97,7 @@ func TestAPrefetchLeavesItsIteratorForMaintenanceToClose(t *testing.T) {
 		r.must(r.Compact(t.Context(), state.Range.Bounds))
 	}
 	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("absent")}}))))
-	if r.db.Metrics().Table.ZombieCount == 0 {
+	if r.metrics().Table.ZombieCount == 0 {
 		t.Error("the prefetch released the replaced files, so its connection waited for that")
 	}
 	r.must(r.Tend(t.Context()))

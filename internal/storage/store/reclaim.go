@@ -73,7 +73,7 @@ func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 		}
 	}
 	// An idle iterator would keep the old files.
-	return errors.Join(s.changed(), s.startBlobRewrites(s.db.Metrics()))
+	return errors.Join(s.changed(), s.startBlobRewrites(s.metrics()))
 }
 
 // startBlobRewrites flushes an empty memtable if the blob files have too much garbage. Pebble looks for that only after a

@@ -69,8 +69,8 @@ func TestSpaceComesBackWithNoFurtherWrite(t *testing.T) {
 				r.apply(&state, c.stored)
 				full := reclaim(math.MaxInt64)
 				c.free(r, &state)
-				flushes := r.db.Metrics().Flush.Count
-				if reclaim(0); r.db.Metrics().Flush.Count != flushes {
+				flushes := r.metrics().Flush.Count
+				if reclaim(0); r.metrics().Flush.Count != flushes {
 					t.Error("a disk with no room was written to")
 				}
 				if used := reclaim(math.MaxInt64); float64(used) > c.left*float64(full) {

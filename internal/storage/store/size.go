@@ -62,6 +62,8 @@ func (s *Store) atMost(estimate uint64, e extent) (uint64, error) {
 // and so races with the choice of compactions (journal 5120).
 func (s *Store) estimateDiskUsage(start, end []byte) (total uint64, _ error) {
 	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
+	s.scheduler.takeTurn() // The tables share their blob references with Pebble.
+	defer s.scheduler.endTurn()
 	for _, tables := range levels {
 		for i := range tables {
 			table := &tables[i]

@@ -51,7 +51,7 @@ func Padding(name string) byte {
 // CompactionRoom estimates the free space that flushes and compactions may yet need. The largest usual compaction
 // rewrites all of level 0 and the level below it.
 func (s *Store) CompactionRoom() uint64 {
-	m := s.db.Metrics()
+	m := s.metrics()
 	room := m.Levels[0].TablesSize
 	for _, level := range m.Levels[1:] {
 		if level.TablesSize > 0 {

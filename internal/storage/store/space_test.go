@@ -116,7 +116,7 @@ func TestACompactionThatDoesNotFitGivesItsSpaceBack(t *testing.T) {
 			disk.capacity.Store(used + 3*floor)
 			compacted := make(chan error, 1)
 			go func() { compacted <- r.Compact(context.Background(), state.Range.Bounds) }()
-			for r.db.Metrics().Compact.CancelledCount < 2 || disk.used() > used+floor/2 {
+			for r.metrics().Compact.CancelledCount < 2 || disk.used() > used+floor/2 {
 				select {
 				case err := <-compacted:
 					t.Fatalf("the compaction ended with %v", err)
@@ -167,7 +167,7 @@ func TestACompactionBeginsNoBlobFileThatMayNotFit(t *testing.T) {
 
 	compacted := make(chan error, 1)
 	go func() { compacted <- r.Compact(context.Background(), state.Range.Bounds) }()
-	for r.db.Metrics().Compact.CancelledCount == 0 {
+	for r.metrics().Compact.CancelledCount == 0 {
 		select {
 		case err := <-compacted:
 			t.Fatalf("the compaction ended with %v", err)

@@ -76,11 +76,12 @@ type Options struct {
 
 // A Store is safe for concurrent use, but calls to Apply must not overlap.
 type Store struct {
-	db      *pebble.DB
-	options *pebble.Options
-	staging string // Where snapshots gather before they are installed, and where filter files are.
-	sleep   func(time.Duration)
-	guard   *spaceGuard
+	db        *pebble.DB
+	scheduler *scheduler
+	options   *pebble.Options
+	staging   string // Where snapshots gather before they are installed, and where filter files are.
+	sleep     func(time.Duration)
+	guard     *spaceGuard
 
 	writing Interleaver   // Held to write to the tree. It comes before mu.
 	batch   *pebble.Batch // Kept for its memory.
@@ -147,6 +148,7 @@ func Open(o Options) (*Store, error) {
 	s.options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separateValues(s.garbage.limit()) }
 	s.options.Experimental.SpanPolicyFunc = s.garbage.cutPolicy
 	s.options.AddEventListener(pebble.EventListener{FlushEnd: s.noteFlush})
+	s.scheduler = attachScheduler(s.options)
 	if o.CompactionFloor > 0 {
 		s.guard = &spaceGuard{fs: o.FS, dir: o.Dir, floor: o.CompactionFloor, sleep: o.Sleep}
 		s.guard.attach(s.options)
@@ -170,7 +172,7 @@ func Open(o Options) (*Store, error) {
 		return nil, classifyOpen(err)
 	}
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
-	if err := errors.Join(checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
+	if err := errors.Join(checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -315,11 +317,11 @@ func (s *Store) awaitReusableMemtable() error {
 	if s.sleep == nil {
 		return nil
 	}
-	before := s.db.Metrics().Flush
+	before := s.metrics().Flush
 	if before.NumInProgress == 0 {
 		return nil
 	}
-	for now := before; now.NumInProgress > 0 && now.Count == before.Count; now = s.db.Metrics().Flush {
+	for now := before; now.NumInProgress > 0 && now.Count == before.Count; now = s.metrics().Flush {
 		s.sleep(poll)
 	}
 	// Pebble reuses a memtable only when no iterator refers to it. A prefetch, or a scan for a filter, that is under
@@ -332,7 +334,7 @@ func (s *Store) awaitReusableMemtable() error {
 // Debt says how far flushes and compactions are behind. It is at most 0 while they
 // keep up, and 1 a little before Pebble would stall, or when the buffers are Brimful.
 func (s *Store) Debt() float64 {
-	m, o := s.db.Metrics(), s.options
+	m, o := s.metrics(), s.options
 	between := func(now, easy, hard float64) float64 { return (now - easy) / (hard - easy) }
 	layers := between(float64(m.Levels[0].Sublevels)/float64(o.L0StopWritesThreshold), 0.25, 0.75)
 	return max(layers, between(s.Fullness(), 1.5, Brimful))

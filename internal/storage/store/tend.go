@@ -30,7 +30,7 @@ func (s *Store) spillScanned() error {
 // through them all. They take so little room that a quiet node's memtable would otherwise gather them for hours.
 func (s *Store) flushRangeDeletions() error {
 	const most = 4096 // So many cost that read a few milliseconds.
-	if s.rangeDeletions.Load() < most || s.db.Metrics().Flush.NumInProgress > 0 {
+	if s.rangeDeletions.Load() < most || s.metrics().Flush.NumInProgress > 0 {
 		return nil // To begin a second flush would take a third memtable; see awaitReusableMemtable.
 	}
 	s.rangeDeletions.Store(0)
@@ -45,7 +45,7 @@ func (s *Store) reclaim(ctx context.Context) error {
 	if s.tended%every != 0 {
 		return nil
 	}
-	m := s.db.Metrics()
+	m := s.metrics()
 	quiet := m.Flush.Count == s.flushes && m.Compact.NumInProgress == 0
 	if s.flushes = m.Flush.Count; !quiet {
 		return nil

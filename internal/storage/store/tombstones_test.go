@@ -82,8 +82,8 @@ func TestAQuietStoreFlushesAMemtableThatHasGatheredManyRangeDeletions(t *testing
 		r.must(r.Settle(bounds))
 	}
 
-	before := r.db.Metrics().Flush.Count
-	for began := time.Now(); r.db.Metrics().Flush.Count == before; time.Sleep(time.Millisecond) {
+	before := r.metrics().Flush.Count
+	for began := time.Now(); r.metrics().Flush.Count == before; time.Sleep(time.Millisecond) {
 		r.must(r.Tend(t.Context()))
 		if time.Since(began) > 30*time.Second {
 			t.Fatalf("the memtable still has %d range deletions", deletions)
