@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +65,9 @@ func TestARangeWithALargeBacklogSplitsOnlyWhereItsSpanHas(t *testing.T) {
 	free[3] = 40 << 20
 	if at := splitsInAMinute(); len(at) > 0 {
 		t.Fatal("the range is split, though a node has no room for a copy of its backlog")
+	}
+	if problems := fmt.Sprint(core.Status(now, true).Problems); !strings.Contains(problems, "160 MiB more than --min-free-space on n3;") {
+		t.Errorf("status does not say what the split waits for: %s", problems)
 	}
 	free[3] = 1 << 30
 	if at := splitsInAMinute(); !slices.Equal(at, []keyspace.Position{right.First}) {

@@ -41,6 +41,7 @@ const (
 
 	codeCheckpointKept = "checkpoint_kept"
 	codeNoRoomToKeep   = "no_room_for_checkpoint"
+	codeNoRoomToSplit  = "no_room_to_split"
 )
 
 // problems collects a status's problems, and only so many of each kind.
@@ -113,6 +114,7 @@ func (s *inspection) findProblems(quorum bool) {
 		s.checkNode(n, quorum)
 	}
 	s.checkRepair()
+	s.checkSplits()
 	for i := range s.View.Ranges {
 		s.checkProgress(&s.View.Ranges[i])
 	}
@@ -387,6 +389,15 @@ func (s *inspection) checkRepair() {
 	for _, wait := range kinds {
 		name := s.name(wait.Node)
 		s.problems.add(string(wait.Reason), 0, []string{name}, "%s of %s: %s", counted(count[wait], "replica"), name, s.explain(wait.Reason))
+	}
+}
+
+func (s *inspection) checkSplits() {
+	for _, split := range s.plan.CrampedSplits {
+		names := s.names(split.Nodes)
+		s.problems.note(codeNoRoomToSplit, split.Range, names,
+			"range %d must split before its standby can catch up, and that takes %d MiB more than --min-free-space on %s; free some space there",
+			split.Range, split.Bytes>>20, strings.Join(names, " and "))
 	}
 }
 

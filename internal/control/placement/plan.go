@@ -14,6 +14,15 @@ type Plan struct {
 	Waits    []Wait
 	Brake    Brake
 	NeedsIDs bool // A split waits for Grant.
+
+	CrampedSplits []CrampedSplit
+}
+
+// A CrampedSplit is a split that a span needs, and that waits until some nodes have room to copy the range's backlog.
+type CrampedSplit struct {
+	Range cell.RangeID
+	Nodes []cell.NodeID
+	Bytes uint64
 }
 
 // A Wait is a replica that should be replaced, and is not being replaced yet.

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"slices"
-
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -57,12 +55,21 @@ func (r *round) split(table []Range) (growing bool) {
 }
 
 // canCopyBacklog reports whether a range's live nodes have room for a second copy of its backlog, besides those of the
-// splits under way. A node that runs out of space in a split applies nothing more, for any range.
+// splits under way, and notes those that do not. A node that runs out of space in a split applies nothing more, for any range.
 func (r *round) canCopyBacklog(rng *Range) bool {
-	return rng.LargeBacklog == 0 || !slices.ContainsFunc(rng.Members(), func(id cell.ReplicaID) bool {
-		n := r.node(id.Node())
-		return n.Health.Live() && (n.DiskFull || n.Room <= rng.LargeBacklog+r.backlogsBeingCopied(n.ID))
-	})
+	if _, splitting := r.splits[rng.ID]; splitting || rng.LargeBacklog == 0 {
+		return true
+	}
+	var cramped []cell.NodeID
+	for _, id := range rng.Members() {
+		if n := r.node(id.Node()); n.Health.Live() && (n.DiskFull || n.Room <= rng.LargeBacklog+r.backlogsBeingCopied(n.ID)) {
+			cramped = append(cramped, n.ID)
+		}
+	}
+	if len(cramped) > 0 {
+		r.plan.CrampedSplits = append(r.plan.CrampedSplits, CrampedSplit{Range: rng.ID, Nodes: cramped, Bytes: rng.LargeBacklog})
+	}
+	return len(cramped) == 0
 }
 
 func (r *round) backlogsBeingCopied(node cell.NodeID) (size uint64) {
