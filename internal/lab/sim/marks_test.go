@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -242,27 +241,6 @@ func TestStoryOneCommandOpensAHomeThatRestartedWhileItsStandbyIsDown(t *testing.
 			})
 		})
 	}
-}
-
-func TestStoryAStandbyThatReturnsCanTakeOverFromAHomeThatWasAdoptedMeanwhile(t *testing.T) {
-	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "cold-2", Symptom: `has no standby`}) {
-		return
-	}
-	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
-		l.victim = standby
-		l.placeAndWait("early")
-		standby.each((*machine).cutPower)
-		powerCycle(home)
-		l.wait(10 * time.Second)
-		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, NotRestored: true})
-		home.each((*machine).cutPower)
-		standby.each((*machine).start)
-		l.wait(10 * time.Second)
-		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true})
-		l.must(err == nil, "the failover ended in %v", err)
-		l.mustBeAtHome(watchedOrder + "early")
-	})
 }
 
 func TestStoryAFalseWordThatAHomeWasNotRestoredIsRefused(t *testing.T) {

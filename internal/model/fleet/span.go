@@ -136,7 +136,7 @@ type Span struct {
 type RetiredCopy struct {
 	Copy
 	Epoch   Epoch    `json:"epoch"`
-	NewHome Follower `json:"heir"` // The standby that was promoted.
+	NewHome Follower `json:"heir"` // The standby that was promoted. It has no Stream if it was a Fallback.
 
 	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
@@ -187,6 +187,10 @@ type RetiredCopy struct {
 
 	// Provisional says that an Unchecked copy awaits its home's FinalFigure. Its BoundaryEntries cover all that it could have.
 	Provisional bool `json:"provisional,omitempty"`
+
+	// Fallback says that the copy was the span's last standby, and that there has been none since. It has every write that
+	// waited for a standby, and a failover can still promote it. A span has at most one.
+	Fallback bool `json:"fallback,omitempty"`
 
 	// Whole says that the span has since been given up, and has started again empty. Its home lacks every row of this
 	// copy, whatever the Cut and the BoundaryEntries say.

@@ -73,6 +73,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 	}
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
 	if s.Standby != nil {
+		s = withoutFallback(s)
 		s.Unshared = 0
 	}
 	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen

@@ -120,7 +120,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		}
 	}
 	for _, s := range spans {
-		obstacle := d.obstacle(s, sightings)
+		obstacle := d.obstacle(s, t, sightings)
 		switch {
 		case obstacle == nil:
 			a.promoted = append(a.promoted, s)
@@ -132,6 +132,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 	}
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
 	a.noteGaps(func(s fleet.Span) bool { return showsGap(sightings[s.Standby.Cell], s) })
+	a.Streams = append(a.Streams, describeFallbacks(a.promoted)...)
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }
@@ -157,13 +158,19 @@ func (t terms) allow(streams []adminapi.StreamStatus) (*adminapi.Millis, error) 
 	return nil, nil
 }
 
-// obstacle returns the reason that a span cannot be promoted at any loss, or nil.
-func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *adminapi.Error {
+// obstacle returns the reason that a span cannot be promoted at any --max-loss, or nil.
+func (d *draft) obstacle(s fleet.Span, t terms, sightings map[string]sighting) *adminapi.Error {
 	switch {
+	case fallsBack(s):
+		if obstacle := d.fallbackObstacle(s, t, sightings); obstacle != nil {
+			return obstacle
+		}
 	case s.Standby == nil:
 		return adminapi.Errorf(adminapi.Refused, "no_standby", "span %d of table %s has no standby", s.ID, s.Table)
 	case !sightings[s.Standby.Cell].standing(s, *s.Standby).heard:
 		return adminapi.Errorf(adminapi.Refused, "standby_unreachable", "%s, the standby for span %d of table %s, does not answer", s.Standby.Cell, s.ID, s.Table)
+	}
+	switch {
 	case !d.trusts(s):
 		return errUnconfirmed(d.unconfirmed(s))
 	case d.mayHaveRival(s.Home.Cell):

@@ -46,9 +46,10 @@ func (d *draft) abandoned(s fleet.Span) bool {
 }
 
 // dismissStandby lets the jobs go on without a standby that nothing can replace. No job is accepted while they wait for it.
+// Its copy is kept, in case its cell returns and the home does not.
 func (d *draft) dismissStandby(s fleet.Span) {
 	if s.System() && d.abandoned(s) && d.silence(s.Standby.Cell) >= d.pace.Silence && len(d.protectors(s)) == 0 {
-		d.dropStandby(s)
+		d.dropStandby(withFallback(keepUntilProven(s, 0)))
 	}
 }
 

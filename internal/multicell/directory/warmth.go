@@ -42,7 +42,7 @@ func (l ledger) accountedFor(cellName string) bool {
 }
 
 // unconfirmed returns a follower's cell that may know of a promotion which this
-// directory has forgotten, or "". Only a follower can have been promoted, and the
+// directory has forgotten, or "". Only a follower or a fallback can have been promoted, and the
 // home's own record names every follower that it has ever backfilled.
 func (l ledger) unconfirmed(s fleet.Span) string {
 	for _, f := range s.Followers() {
@@ -52,6 +52,9 @@ func (l ledger) unconfirmed(s fleet.Span) string {
 	}
 	if s.Standby == nil && !l.accountedFor(s.Home.Cell) {
 		return s.Home.Cell
+	}
+	if fallsBack(s) && !l.accountedFor(heir(s).Cell) {
+		return heir(s).Cell
 	}
 	return ""
 }

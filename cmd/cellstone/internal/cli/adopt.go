@@ -30,9 +30,10 @@ Adopt a cell if you restored it on purpose, for example to undo bad writes, or i
 its spans have no standby to go on from.
 
 With --not-restored, it opens a cell that has only restarted, and that waits for a
-standby that is down. That drops no write, and the standby is not failed over. But
-its copies can no longer be promoted, so until new ones are backfilled, the loss of
-this cell would empty its spans and lose its jobs.
+standby that is down. That drops no write, and the standby is not failed over.
+
+If an adopted cell is lost before its spans have new standbys, "cell failover" with
+--accept-unknown-loss goes on from the old standbys' copies.
 
 This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 		Example: "  cellstone cell adopt east-1\n  cellstone cell salvage west-1",
@@ -69,7 +70,7 @@ func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
 	}
 	fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
 	if len(outcome.KeptIn) > 0 {
-		fmt.Fprintln(w, "The spans cannot be failed over until they have new standbys.")
+		fmt.Fprintln(w, "Until the spans have new standbys, a failover would drop every write from now on.")
 	}
 	for _, name := range outcome.KeptIn {
 		fmt.Fprintf(w, "%s keeps any writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)

@@ -191,7 +191,7 @@ func (a *app) forget(ctx context.Context, req adminapi.ForgetRequest) (forgotten
 	return forgotten, cannot("forget the dropped writes of "+req.Cell, err)
 }
 
-const leftBehindAdvice = `One with no standby waits for a cell that may hold its table: found %s again, or add another cell and run this again.
+const leftBehindAdvice = `One with no other copy waits for a cell that may hold its table: found %s again, or add another cell and run this again.
 For any other, fail %[1]s over again once the span's other cell answers, or forget that cell too. Then run this again.
 `
 
@@ -206,7 +206,7 @@ then no longer wait for it. Stop it and fail it over first, or this is refused.
 A cell that is active and running only loses its dropped writes.
 
 This also gives up the spans that a failover left behind because they have no
-standby. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
+other copy. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
 Make sure that the cell has stopped: if it is only cut off, it goes on serving
 those spans until it is reconnected. Then "cell salvage" lists their keys.`,
 	}

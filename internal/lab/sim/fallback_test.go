@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories a home is lost while its span has no standby, but still keeps the last one.
+// See journal/5500-a-kept-standby-could-not-be-promoted.md.
+
+// adoptAfterRestart is for a home whose standby is down.
+func (g *globe) adoptAfterRestart(home *site) {
+	powerCycle(home)
+	g.wait(10 * time.Second)
+	g.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, NotRestored: true})
+}
+
+// swapOutage stops one cell, and starts another.
+func (g *globe) swapOutage(lost, returning *site) {
+	lost.each((*machine).cutPower)
+	returning.each((*machine).start)
+	g.wait(10 * time.Second)
+}
+
+func (g *globe) mustRefuseFailover(req adminapi.FailoverRequest, code string) {
+	_, err := g.operator.awaitFailover(req)
+	g.must(refusalCode(err) == code, "the failover %+v ended in %v, and not in %s", req, err, code)
+}
+
+func (g *globe) mustFallBack(req adminapi.FailoverRequest) adminapi.Failover {
+	reply, err := g.operator.awaitFailover(req)
+	g.must(err == nil && reply.Loss == nil, "the failover says %+v: %v", reply, err)
+	return reply
+}
+
+func TestStoryAStandbyThatReturnsCanTakeOverFromAHomeThatWasAdoptedMeanwhile(t *testing.T) {
+	for name, cells := range map[string]int{"in a fleet of two": 2, "in a fleet of three": 3} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, cells, 3, func(l *orderLog, home, standby *site) {
+				l.victim = standby // So no order of the home's is excused.
+				l.placeAndWait("early")
+				l.mustRun(l.watched().Home, "canceled", kv.Op{Kind: kv.Put})
+				l.wait(2 * time.Second)
+				standby.each((*machine).cutPower)
+				l.placeAlone(l.watched().Home, "late")
+				l.routes.detained = func(p *rangeCall) bool { return p.cmd.Table == l.watched().Home.Table && pullIn(&p.cmd) != nil }
+				l.adoptAfterRestart(home)
+				l.placeAlone(l.watched().Home, "adopted")
+				l.mustRun(l.watched().Home, "canceled", kv.Op{Kind: kv.Delete})
+				l.swapOutage(home, standby)
+				l.routes.detained = nil
+
+				req := adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, Stopped: cells > 2}
+				l.mustRefuseFailover(req, adminapi.CodeUnknownLoss)
+				if req.AcceptUnknown = true; req.Stopped { // The home needs no lease there.
+					l.mustRefuseFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true}, "no_standby")
+				}
+				l.mustFallBack(req)
+				l.mustBeAtHome(watchedOrder + "early")
+				l.placeAlone(l.watched().Home, "promoted")
+
+				home.each((*machine).start)
+				l.settle()
+				listed := l.salvageable()
+				l.must(listed[lateOrder] && listed[watchedOrder+"adopted"], "the salvage lists only %v", listed)
+				l.must(slices.ContainsFunc(l.salvagePages(home), func(page fleet.SalvagePage) bool {
+					return slices.ContainsFunc(page.MaybeDeleted, func(w fleet.DroppedWrite) bool { return string(w.Key) == watchedOrder+"canceled" })
+				}), "the salvage does not list the delete")
+			})
+		})
+	}
+}
+
+func TestStoryAnAdoptedHomeThatIsCutOffStopsBeforeItsOldStandbyTakesOver(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		goBack := home.prepareRestore()
+		l.placeAndWait("late")
+		goBack()
+		l.wait(10 * time.Second)
+		l.routes.cut(l.routes.bothWays(home, standby))
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		adopted := l.watched().Home
+		l.placeAlone(adopted, "adopted")
+		l.routes.cut(l.routes.bothWays(home, l.directory))
+		l.mustFallBack(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		l.mustStayClosed(adopted)
+		l.mustBeAtHome(lateOrder)
+		l.heal()
+		l.settle()
+		l.must(l.salvageable()[watchedOrder+"adopted"], "no salvage lists the adopted home's order")
+	})
+}
+
+func TestStoryAJobOutlivesAHomeThatHasGoneOnWithoutItsStandby(t *testing.T) {
+	for name, goOn := range map[string]func(sc *scene){
+		"by an adoption": func(sc *scene) { sc.adoptAfterRestart(sc.home) },
+		"by the standby's failover": func(sc *scene) {
+			sc.mustFailOverAtAnyCost(sc.standby)
+			sc.wait(20 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := plainFleet()
+			settings.cells, settings.cell.nodes, settings.cell.batch = 2, 4, 1
+			tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
+				service.Spec.Count = 0
+				sc.acceptJob(service)
+				sc.standby.each((*machine).cutPower)
+				goOn(sc)
+				sc.must(sc.jobShard(service).Standby == nil, "the scene is not set: %+v", sc.jobShard(service))
+				sc.swapOutage(sc.home, sc.standby)
+
+				// An operator who gives the home up first does not empty the span.
+				_, err := sc.operator.awaitFailover(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true})
+				sc.must(err == nil, "the partial failover ended in %v", err)
+				sc.forget(sc.home)
+				reply := sc.mustFallBack(failoverAtAnyCost(sc.home))
+				sc.must(slices.ContainsFunc(reply.Streams, adminapi.StreamStatus.OfJobs), "the failover does not name the jobs: %+v", reply)
+				sc.mustHaveJob(service)
+			})
+		})
+	}
+}
