@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -47,9 +48,6 @@ func TestStoryAnOldHomeListsTheDeleteThatItsRestoredSuccessorLacks(t *testing.T)
 
 // The job's standby takes over from a restored home, and is restored itself before it has a standby or a mark.
 func TestStoryAJobIsKeptOrNamedWhenItsRescuerIsRestoredToo(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "hasty-2", Symptom: `finding the job took more than`}) {
-		return
-	}
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		restoreHome, restoreRescuer := sc.home.prepareRestore(), sc.standby.prepareRestore()
@@ -66,6 +64,27 @@ func TestStoryAJobIsKeptOrNamedWhenItsRescuerIsRestoredToo(t *testing.T) {
 		if !slices.ContainsFunc(reply.Spans, func(s adminapi.SpanStatus) bool { return s.ID == uint32(sc.jobShard(service).ID) }) {
 			sc.mustHaveJob(service)
 		}
+	})
+}
+
+func TestStoryAHomeWithNoStandbyThatGoesBackToBeforeItsMoveStaysClosed(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, _, _ *site) {
+		l.holdMarksBack()
+		first := l.createTableWithNoStandby()
+		span, _ := l.chronicle.Map.SpanOf(first, keyspace.PositionOf([]byte(watchedOrder)))
+		l.victim = l.cells[1-slices.Index(l.cells, l.site(first.Cell))]
+		goBack := l.victim.prepareRestore()
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: first.Cell})
+		l.must(l.until(fleetPatience, func() bool {
+			span, _ = l.chronicle.Map.Span(span.ID)
+			return span.Home != first
+		}), "the span did not move")
+		l.mustRun(span.Home, "early", kv.Op{Kind: kv.Get})
+		goBack()
+		l.mustStayClosed(span.Home)
+		l.mustWaitFor(span.Home, fleet.CodeWentBack, "before a move", "`cellstone cell adopt "+span.Home.Cell+"`")
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: span.Home.Cell})
+		l.mustRun(span.Home, "early", kv.Op{Kind: kv.Get})
 	})
 }
 

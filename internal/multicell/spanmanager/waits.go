@@ -91,12 +91,15 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 				"a silent cell has really stopped, run `cellstone cell adopt %[1]s --others-stopped`", s.Home.Cell)}, true
 	}
 	if closure.Incomplete {
-		lacks := "writes that the old home has"
+		cause, lacks := "failover", "writes that the old home has"
+		if s.Handover != 0 {
+			cause, lacks = "move", "acknowledged writes"
+		}
 		if s.System() {
 			lacks = "accepted jobs, which no salvage lists"
 		}
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
-			"%s has gone back to before a failover made it the home, and may lack %s; %s", s.Home.Cell, lacks, adviseAdoption(s.Home.Cell))}, true
+			"%s has gone back to before a %s made it the home, and may lack %s; %s", s.Home.Cell, cause, lacks, adviseAdoption(s.Home.Cell))}, true
 	}
 	followers := s.Followers()
 	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })
