@@ -100,6 +100,12 @@ func TestStoryAnAdoptedHomeThatIsCutOffStopsBeforeItsOldStandbyTakesOver(t *test
 	})
 }
 
+func twoCellsWithJobs() fleetSettings {
+	settings := plainFleet()
+	settings.cells, settings.cell.nodes, settings.cell.batch = 2, 4, 1
+	return settings
+}
+
 func TestStoryAJobOutlivesAHomeThatHasGoneOnWithoutItsStandby(t *testing.T) {
 	for name, goOn := range map[string]func(sc *scene){
 		"by an adoption": func(sc *scene) { sc.adoptAfterRestart(sc.home) },
@@ -109,9 +115,7 @@ func TestStoryAJobOutlivesAHomeThatHasGoneOnWithoutItsStandby(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			settings := plainFleet()
-			settings.cells, settings.cell.nodes, settings.cell.batch = 2, 4, 1
-			tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
+			tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, service *jobcheck.Order) {
 				service.Spec.Count = 0
 				sc.acceptJob(service)
 				sc.standby.each((*machine).cutPower)

@@ -202,6 +202,34 @@ func TestStoryARestoredHomeKeepsItsJobsThoughTheStandbyThatHasThemIsFailedOver(t
 	})
 }
 
+func TestStoryOnlyAConfirmedChangeMarksTheJobs(t *testing.T) {
+	tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		withoutJob := sc.home.backUp()
+		sc.acceptJob(service)
+		sc.standby.each((*machine).cutPower)
+		sc.mustFailOverAtAnyCost(sc.standby)
+		sc.forget(sc.standby)
+		sc.wait(markTime)
+
+		older, newer := sc.home.backUp(), sc.home.backUp()
+		for _, disks := range []backup{older, newer} {
+			sc.home.restore(disks)
+			sc.home.calm()
+			sc.wait(5 * time.Second)
+			sc.mustHaveJob(service)
+			sc.wait(markTime)
+		}
+
+		sc.home.restore(withoutJob)
+		sc.home.calm()
+		sc.wait(10 * time.Second)
+		reply, err := ask[adminapi.Adopted](sc.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.home.name})
+		named := slices.ContainsFunc(reply.Spans, func(s adminapi.SpanStatus) bool { return s.ID == uint32(sc.jobShard(service).ID) })
+		sc.must(err == nil && named, "the adoption does not name the lost job's span: %+v, %v", reply, err)
+	})
+}
+
 func TestStoryAPromotedHomeThatGoesBackStaysClosedThoughItsOldHomeIsForgotten(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = standby

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -10,6 +11,12 @@ import (
 
 // JobShards is how many tags JobsTable has. A cell runs tasks only if it is home to one. It is part of the disk format.
 const JobShards = 256
+
+// JobSealSuffix ends the key that a job shard writes before it confirms any change to a client or to another shard.
+const JobSealSuffix = "}seal"
+
+// JobSealKey returns that key for a shard's tag.
+func JobSealKey(tag string) []byte { return []byte(strings.TrimSuffix(tag, "}") + JobSealSuffix) }
 
 type jobShard struct {
 	tag      string

@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"bytes"
+
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 )
@@ -10,10 +12,13 @@ import (
 // SetTrustEpoch gives the evaluator that of its Raft term.
 func (e *Evaluator) SetTrustEpoch(epoch cell.TrustEpoch) { e.trustEpoch = epoch }
 
-// noteLastWrite leaves out the sweep, which takes nothing from any client.
-func (s *Span) noteLastWrite(c *Change) {
-	if s.Role.Mode != Unassigned && !c.Swept {
-		s.LastWrite = max(s.LastWrite, c.Row.Version)
+// noteLastWrite leaves out the changes whose loss takes nothing from any client. Those are the sweep's, and what the
+// scheduler has written since its last seal. It writes as soon as it starts, also on disks that were restored by mistake.
+func (e *Evaluator) noteLastWrite(c *Change) {
+	span := &e.batch.Meta.Span
+	unconfirmed := fleet.IsSystem(e.bounds.Table) && !bytes.HasSuffix(c.Key, []byte(fleet.JobSealSuffix))
+	if span.Role.Mode != Unassigned && !c.Swept && !unconfirmed {
+		span.LastWrite = max(span.LastWrite, c.Row.Version)
 	}
 }
 

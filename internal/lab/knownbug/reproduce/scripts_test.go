@@ -12,7 +12,6 @@ var scripts = []script{
 	// Wrong answers.
 
 	// Crashes, hangs and outages.
-	{command: "cold-3-a-mark-closes-the-jobs-of-the-newer-disks.sh", bug: knownbug.Bug{ID: "cold-3", Symptom: verdict, ByChance: true, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 
