@@ -52,6 +52,7 @@ func TestAdoptACellThatWentBack(t *testing.T) {
 	r.ok("cell", "salvage", "west-1", "--forget").
 		has(`{"writes": [{"key": %q, "value": "new"}, {"key": %q, "deleted": true}]}`, r.changed, r.deleted)
 	r.ok("cell", "salvage", "west-1").has(`{"writes": []}`)
+	r.text("cell", "adopt", "east-1").exits(0).says("adopted already")
 	r.eventually("status has no problem", func() bool { return len(r.ok("status").list("problems")) == 0 })
 }
 

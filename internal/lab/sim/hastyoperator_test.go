@@ -36,6 +36,7 @@ type hastyOperator struct {
 	*receipts
 	snapshots map[*site][]cellSnapshot
 	tables    int
+	adopted   map[uint32]uint64 // By span: the last epoch that an adoption has named.
 }
 
 type cellSnapshot struct {
@@ -52,7 +53,7 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	settings.backlog = pick[uint64](w.dice, 8<<10, 64<<20)
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
-		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}}
+		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, adopted: map[uint32]uint64{}}
 		o.keepShopping(pick(g.dice, 100*ms, 500*ms))
 		o.keepSubmitting(2 * time.Second)
 		for _, s := range g.cells {
@@ -119,9 +120,12 @@ func (o *hastyOperator) adopt(s *site) {
 	if err == nil && !reply.Repeat {
 		o.note(homeAdopted, nil)
 	}
-	o.giveUpJobs(func(span fleet.Span) bool {
-		return slices.ContainsFunc(reply.Spans, func(named adminapi.SpanStatus) bool { return named.ID == uint32(span.ID) })
-	})
+	for _, named := range reply.Spans {
+		if o.adopted[named.ID] != named.Epoch { // A repeat does not excuse the jobs that have been accepted since.
+			o.adopted[named.ID] = named.Epoch
+			o.giveUpJobs(func(span fleet.Span) bool { return named.ID == uint32(span.ID) })
+		}
+	}
 }
 
 // giveUpJobs excuses the jobs of some spans. No salvage lists jobs, so the command that gives them up must say so.

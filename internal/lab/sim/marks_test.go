@@ -266,6 +266,9 @@ func TestStoryOneCommandOpensAHomeThatRestartedWhileItsStandbyIsDown(t *testing.
 				l.must(l.until(fleetPatience, func() bool {
 					return !slices.ContainsFunc(l.chronicle.Map.Spans, func(s fleet.Span) bool { return len(s.RetiredCopies) > 0 })
 				}), "a copy is kept for a salvage")
+				l.settle()
+				reply, err = ask[adminapi.Adopted](l.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+				l.must(err == nil && reply.Repeat && reply.Serving, "a repeat of the adoption says %+v: %v", reply, err)
 			})
 		})
 	}

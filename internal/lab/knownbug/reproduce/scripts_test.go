@@ -28,7 +28,6 @@ var scripts = []script{
 	{command: "shop-8-status-advises-giving-up-a-healthy-cell.py", bug: knownbug.Bug{ID: "shop-8", Symptom: verdict}},
 	{command: "public-6-stopped-node-is-called-stuck.sh", bug: knownbug.Bug{ID: "public-6", Symptom: verdict, ByChance: true}},
 	{command: "console-5-dead-cell-is-called-reachable.sh", bug: knownbug.Bug{ID: "console-5", Symptom: verdict, ByChance: true}},
-	{command: "recovery-7-adopt-refuses-a-repeat.py", bug: knownbug.Bug{ID: "recovery-7", Symptom: verdict}},
 
 	// These print figures, and no verdict.
 	{
