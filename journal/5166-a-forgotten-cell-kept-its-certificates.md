@@ -1,7 +1,7 @@
 # A forgotten cell keeps its certificates
 
 - Bug: item 26 of the review of the records
-- Status: open; a fix was tried and undone
+- Status: this fix was undone; [5546](5546-a-forgotten-cell-is-shut-out-by-its-id.md) has the next
 - Found by: an independent review of the project's own records
 
 ## How it shows

@@ -1,6 +1,6 @@
 # A dead machine blocks a revocation
 
-**Bug:** machines-4, which is open. [The fix for compute-7](5164-two-revokes-left-no-admin.md) caused it, and an independent test of that fix found it.
+**Bug:** machines-4, which [5540](5540-a-dead-machine-no-longer-blocks-a-revocation.md) fixed later. [The fix for compute-7](5164-two-revokes-left-no-admin.md) caused it, and an independent test of that fix found it.
 
 With one node dead, the newest admin token cannot be revoked until another has been created. Counting on an older token takes an answer from every node. The refusal names the way round it.
 

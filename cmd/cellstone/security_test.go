@@ -63,15 +63,21 @@ func (sh shell) newToken(prefix string, roles ...string) (made reply) {
 	return made
 }
 
-// TestASecureCellByHand follows docs/deploy.md.
-func TestASecureCellByHand(t *testing.T) {
-	t.Parallel()
-	lender := newFleet(t, "--nodes=4", "--batch=0") // Of ports.
+// spareAddrs returns addresses that no other test uses.
+func spareAddrs(t *testing.T, count int) []string {
+	lender := newFleet(t, fmt.Sprint("--nodes=", count), "--batch=0") // Of ports.
 	lender.ok("dev", "down")
 	var addrs []string
 	for _, node := range lender.ok("dev", "list").list("nodes") {
 		addrs = append(addrs, node["addr"].(string))
 	}
+	return addrs
+}
+
+// TestASecureCellByHand follows docs/deploy.md.
+func TestASecureCellByHand(t *testing.T) {
+	t.Parallel()
+	addrs := spareAddrs(t, 4)
 	machine, folder := newShell(t), filepath.Join(t.TempDir(), "authority")
 	keys := machine.ok("init", "--authority", folder, "--join", strings.Join(addrs[:3], ","))
 	if !strings.HasSuffix(keys.field("join_command"), keys.field("authority_hash")) {

@@ -44,10 +44,11 @@ func (g Grant) Caller() string {
 type Basis struct {
 	Token string // Its hash.
 	Node  Identity
+	Cell  Identity // That node's, by its ID, if the certificate names it.
 	Job   Identity
 }
 
-// An Identity is a node, as its certificate names it, or a job.
+// An Identity is a node, as its certificate names it, or its cell, or a job.
 type Identity struct {
 	Name string
 

@@ -16,12 +16,12 @@ import (
 // A Keyring is never changed once it is shared.
 type Keyring struct {
 	Tokens   []Record  `json:"tokens,omitempty"`   // In order of hash.
-	Removals []Removal `json:"removals,omitempty"` // Of nodes, in order of name.
+	Removals []Removal `json:"removals,omitempty"` // Of nodes and cells, in order of name.
 	Jobs     []Removal `json:"jobs,omitempty"`     // Likewise.
 	Signers  []Signer  `json:"signers,omitempty"`  // In order of node.
 }
 
-// A Removal shuts out the certificates that a node has had so far, or the tokens of a job's tasks.
+// A Removal shuts out the certificates that a node or a cell has had so far, or the tokens of a job's tasks.
 type Removal struct {
 	Name string `json:"name"` // As in an Identity.
 	ID   string `json:"id"`   // Tells it from other removals of that name.
@@ -171,10 +171,11 @@ func (k Keyring) Upholds(b Basis, now time.Time) bool {
 			return false
 		}
 	}
-	return b.Node.Generation >= k.Newcomer(b.Node.Name).Generation && b.Job.Generation >= k.JobNow(b.Job.Name).Generation
+	present := func(id Identity) bool { return id.Generation >= k.Newcomer(id.Name).Generation }
+	return present(b.Node) && present(b.Cell) && b.Job.Generation >= k.JobNow(b.Job.Name).Generation
 }
 
-// Newcomer returns the identity of a node that joins now.
+// Newcomer returns the identity of a node, or a cell, that joins now.
 func (k Keyring) Newcomer(name string) Identity { return after(k.Removals, name) }
 
 // JobNow returns the identity of a job whose task starts now.

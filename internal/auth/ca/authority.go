@@ -14,6 +14,7 @@ import (
 	"crypto/x509/pkix"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
@@ -61,6 +62,9 @@ type Request struct {
 	Node  string   `json:"node"`  // As in an access.Identity.
 	Hosts []string `json:"hosts"` // For the clients that check a host's name.
 	Key   []byte   `json:"key"`   // Public, in PKIX form.
+
+	// Cell is named by its ID, once the node has joined it. The signer fills in the generation.
+	Cell access.Identity `json:"member_of,omitzero"`
 }
 
 // A Chain is a node's certificate, and then the authority's.
@@ -88,6 +92,9 @@ func (a *Authority) sign(req Request, generation int, from, until time.Time) (Ch
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
+	if req.Cell.Name != "" {
+		cert.Subject.OrganizationalUnit = []string{req.Cell.Name + "/" + strconv.Itoa(req.Cell.Generation)}
+	}
 	for _, host := range req.Hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			cert.IPAddresses = append(cert.IPAddresses, ip)
@@ -103,4 +110,15 @@ func (a *Authority) sign(req Request, generation int, from, until time.Time) (Ch
 func IdentityOf(cert *x509.Certificate) access.Identity {
 	generation, _ := strconv.Atoi(cert.Subject.SerialNumber)
 	return access.Identity{Name: cert.Subject.CommonName, Generation: generation}
+}
+
+// BasisOf returns the node and the cell that a certificate names. The removal of either ends it.
+func BasisOf(cert *x509.Certificate) access.Basis {
+	basis := access.Basis{Node: IdentityOf(cert)}
+	if units := cert.Subject.OrganizationalUnit; len(units) > 0 {
+		var generation string
+		basis.Cell.Name, generation, _ = strings.Cut(units[0], "/")
+		basis.Cell.Generation, _ = strconv.Atoi(generation)
+	}
+	return basis
 }

@@ -80,6 +80,9 @@ func encode(key crypto.PrivateKey, certs ...[]byte) (text []byte) {
 // Identity returns whose credentials they are.
 func (p *Credentials) Identity() access.Identity { return IdentityOf(p.TLS.Leaf) }
 
+// Basis returns what they rest on.
+func (p *Credentials) Basis() access.Basis { return BasisOf(p.TLS.Leaf) }
+
 // Pin returns the hash of their authority.
 func (p *Credentials) Pin() wire.Pin { return wire.PinOf(p.Root) }
 

@@ -202,10 +202,19 @@ func (w *Manager) nextToAsk(asked []string) (string, bool) {
 	return "", false
 }
 
+// cellToName returns the cell's ID that the certificate should have. A signer's has none, since it could always certify itself again.
+func (w *Manager) cellToName() string {
+	if w.signer != nil {
+		return ""
+	}
+	return cmp.Or(w.fleet.CellID(), w.creds.Load().Basis().Cell.Name)
+}
+
 // renew fails only if the node has been removed.
 func (w *Manager) renew(ctx context.Context) error {
 	creds := w.creds.Load()
-	removed := w.rebuffed.Load() == creds || !w.ring.upholds(access.Basis{Node: creds.Identity()})
+	removed := w.rebuffed.Load() == creds || !w.ring.upholds(creds.Basis())
+	cellID := w.cellToName()
 	var err error
 	switch {
 	case removed && w.signer != nil && w.isNewcomer():
@@ -214,13 +223,14 @@ func (w *Manager) renew(ctx context.Context) error {
 		err = w.signOwn(generation)
 	case removed:
 		return fmt.Errorf("%w: it was removed from the fleet; to bring it back as a new node, empty %s; "+
-			"but if its cell has been restored to before the removal, delete only %s, and give it a new --join-token",
+			"but if its cell was forgotten, or has been restored to before the removal, delete only %s, and give it a new --join-token",
 			ErrMisconfigured, w.cfg.Dir, w.credentialsPath())
-	case !w.due(creds):
+	case !w.due(creds) && creds.Basis().Cell.Name == cellID:
 	case w.signer != nil:
 		err = w.signOwn(creds.Identity().Generation)
 	default:
 		err = w.askSigners(func(addr string, req ca.Request, reply *certification) error {
+			req.Cell.Name = cellID
 			return w.caller.Call(ctx, signingPatience, addr, MethodCertify.Name, req, reply)
 		})
 	}
@@ -252,6 +262,9 @@ func (w *Manager) certify(ctx context.Context, req ca.Request) (reply certificat
 	}
 	if w.signer == nil {
 		return certification{Keyring: access.Keyring{Signers: reply.Keyring.PresentSigners()}}, nil
+	}
+	if req.Cell = reply.Keyring.Newcomer(req.Cell.Name); req.Cell.Name == grant.Basis.Cell.Name {
+		req.Cell = grant.Basis.Cell
 	}
 	if reply.Chain, err = w.signer.Sign(req, id.Generation, w.cfg.Now(), w.cfg.lifetime()); err != nil {
 		return reply, adminapi.Errorf(adminapi.Invalid, "bad_request", "cannot sign that: %v", err)

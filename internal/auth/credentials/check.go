@@ -132,7 +132,8 @@ func (w *Manager) verifyTask(token string) (verifiedTask, error) {
 		}
 	}
 	grant := taskGrant(claims)
-	grant.Basis.Node = ca.IdentityOf(signer)
+	grant.Basis = ca.BasisOf(signer)
+	grant.Basis.Token = claims.TokenHash
 	grant.Basis.Job = access.Identity{Name: claims.Task.Job, Generation: generation}
 	return verifiedTask{grant: grant, signerExpires: signer.NotAfter}, nil
 }

@@ -52,6 +52,9 @@ type Fleet interface {
 	// HasJoined reports whether the node has ever been a member of its cell with its present disk.
 	HasJoined() bool
 
+	// CellID is empty until the node has its cell's map.
+	CellID() string
+
 	// Removals returns the other nodes that the cell's map shows to be removed.
 	Removals() []access.Removal
 

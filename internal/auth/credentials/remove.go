@@ -64,3 +64,12 @@ func (w *Manager) remove(ctx context.Context, name string, removal access.Keyrin
 	}
 	return change, w.checkLasting()
 }
+
+// ShutOutCell ends the certificates that name a cell, and every join token.
+func (w *Manager) ShutOutCell(ctx context.Context, cellID string) {
+	if w.SpeaksTLS() {
+		removal := access.Keyring{Removals: newRemoval(cellID)}
+		w.learn(removal)
+		w.announce(ctx, removal)
+	}
+}

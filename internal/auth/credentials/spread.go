@@ -139,13 +139,18 @@ func (w *Manager) gossip(ctx context.Context) error {
 	circle := w.fleet.Circle()
 	defer w.saveContacts(circle)
 	abroad := circle.Abroad()
-	gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
+	reached, _ := gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
 		news, _, err := w.swap(ctx, addr)
 		if !news.Empty() && slices.Contains(abroad, addr) {
 			w.tellCell(ctx, message{news: news})
 		}
 		return err
 	})
+	if len(reached) == 0 { // Its cell may have been shut out, and those who heard of that have exited.
+		for _, addr := range gossip.Pick(circle.Directory, 1) {
+			w.swap(ctx, addr)
+		}
+	}
 	return nil
 }
 

@@ -27,8 +27,8 @@ func (w *Manager) Accept(ctx context.Context, raw net.Conn) (net.Conn, *access.G
 	}
 	// A client can send a certificate only if it was asked for one, and then verifyCaller has checked it.
 	if chain := conn.ConnectionState().PeerCertificates; len(chain) > 0 {
-		id := ca.IdentityOf(chain[0])
-		return conn, &access.Grant{Name: id.Name, Node: true, Basis: access.Basis{Node: id}}, nil
+		basis := ca.BasisOf(chain[0])
+		return conn, &access.Grant{Name: basis.Node.Name, Node: true, Basis: basis}, nil
 	}
 	return conn, nil, nil
 }
@@ -92,5 +92,5 @@ func (w *Manager) mutualDial() wire.DialFunc {
 }
 
 func basisOf(s tls.ConnectionState) access.Basis {
-	return access.Basis{Node: ca.IdentityOf(s.PeerCertificates[0])}
+	return ca.BasisOf(s.PeerCertificates[0])
 }

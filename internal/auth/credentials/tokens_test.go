@@ -25,6 +25,7 @@ type noPeers struct{ Fleet }
 
 func (noPeers) Circle() gossip.Circle      { return gossip.Circle{} }
 func (noPeers) Removals() []access.Removal { return nil }
+func (noPeers) CellID() string             { return "" }
 func (noPeers) HasJoined() bool            { return true }
 
 func (noPeers) FindNode(context.Context, string) error { return nil }

@@ -59,6 +59,9 @@ type Config struct {
 	// Now returns the cell time. Nil for the machine's clock.
 	Now func() time.Time
 
+	// ShutOutCell ends the certificates of a cell's nodes. It may be nil.
+	ShutOutCell func(ctx context.Context, cellID string)
+
 	Dial  wire.DialFunc
 	Token string
 
@@ -131,7 +134,7 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 		adminapi.MethodDrainCell.Serve(d.drainCell),
 		relay(d, adminapi.MethodFailback, directory.MethodFailback),
 		relay(d, adminapi.MethodAdopt, directory.MethodAdopt),
-		relay(d, adminapi.MethodForget, directory.MethodForget),
+		adminapi.MethodForget.Serve(d.forget),
 		relay(d, adminapi.MethodVouch, directory.MethodVouch),
 	}
 }
@@ -231,6 +234,15 @@ func relay[Request, Reply any](d *Server, from adminapi.Method[Request, Reply], 
 	return from.Serve(func(ctx context.Context, req Request) (Reply, error) {
 		return direct[Reply](ctx, d, actor.Timeout, method, req)
 	})
+}
+
+// forget also shuts out a cell that it retires, whose disks may now be in anybody's hands.
+func (d *Server) forget(ctx context.Context, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
+	forgotten, err := direct[adminapi.Forgotten](ctx, d, actor.Timeout, directory.MethodForget, req)
+	if err == nil && forgotten.Retired && forgotten.CellID != "" && d.cfg.ShutOutCell != nil {
+		d.cfg.ShutOutCell(ctx, forgotten.CellID)
+	}
+	return forgotten, err
 }
 
 // failoverTimeout leaves room for standbys and new homes that are slow to answer.

@@ -61,6 +61,14 @@ func (d *listeners) nameAt(addr string) string {
 // HasJoined implements credentials.Fleet.
 func (d *listeners) HasJoined() bool { return d.member.HasIdentity() || d.member.Map() != nil }
 
+// CellID implements credentials.Fleet.
+func (d *listeners) CellID() string {
+	if m := d.member.Map(); m != nil {
+		return m.CellID
+	}
+	return ""
+}
+
 // Removals implements credential manager.Fleet. A node leaves its own removal to the others, so that
 // it can still answer the operator who asked for it.
 func (d *listeners) Removals() (removals []access.Removal) {

@@ -203,6 +203,7 @@ take its name. For a cell that has returned, use "cell salvage --forget".
 
 The cell is also retired. A restarted directory, a restarted cell and a new cell
 then no longer wait for it. Stop it and fail it over first, or this is refused.
+With TLS, its nodes' certificates end, and so does every join token.
 A cell that is active and running only loses its dropped writes.
 
 This also gives up the spans that a failover left behind because they have no
