@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -77,6 +78,9 @@ func (sc *scene) mustStateLagSince(cutAt time.Duration, m *machine) {
 		other.kill()
 		sc.wait(2 * time.Second)
 		other.start()
+		// The other two can win every election in turn, so the lead is also handed over.
+		at := stream.Address(sc.standby.name, sc.span().Standby.Stream)
+		newMeddler(sc.standby).order(sc.standby.rangeAt(at.Table, at.Position), cell.Order{Lead: m.id})
 		sc.wait(3 * time.Second)
 	}
 	dead := sc.now - cutAt
