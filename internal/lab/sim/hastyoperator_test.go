@@ -64,6 +64,9 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 			o.snapshot, o.snapshot, o.restore, o.restore, o.restore, o.trust, o.followStatus, o.followStatus, o.adopt, o.failOver,
 			o.failBack, o.drain, o.trySalvage, o.cutLink, o.cutPower, o.mend, o.mend, o.split, o.createTable,
 		}
+		if seed%3 == 0 {
+			steps = append(steps, o.changesOfMachines()...)
+		}
 		for range 4 + g.IntN(12) {
 			pick(g.dice, steps...)(pick(g.dice, g.cells...))
 			g.wait(g.around(500*ms, 12*time.Second))
