@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // putMebibytes writes so many keys of nearly a mebibyte each, and returns them.
@@ -115,9 +113,6 @@ func TestARangeServesAgainAfterAReadFaultThoughOthersWereRebuilt(t *testing.T) {
 
 func TestANodeWhoseReadsAreSlowIsSick(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, knownbug.Bug{ID: "core-9", Symptom: `waited in vain until the node is sick`, ByChance: true}) {
-		return
-	}
 	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--memtable-size=1MiB", "--node-flag=--cache-size=1MiB", "--node-flag=--audit-every=1s")
 	sh.putMebibytes(16)
 	sh.awaitSettled()

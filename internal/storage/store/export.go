@@ -33,7 +33,15 @@ func (s *Store) Export(id cell.RangeID) (*Export, error) {
 	if !held || err != nil {
 		return nil, errors.Join(err, snapshot.Close())
 	}
-	return &Export{State: state, snapshot: snapshot, left: exportedExtents(state.Range.Bounds), digest: xxhash.New()}, nil
+	return newExport(state, snapshot), nil
+}
+
+// ExportSettled is Export for a replica that was given this state, and then settled, and has not changed since. It does
+// not touch the disk, so an event loop may call it.
+func (s *Store) ExportSettled(state State) *Export { return newExport(state, s.db.NewSnapshot()) }
+
+func newExport(state State, snapshot *pebble.Snapshot) *Export {
+	return &Export{State: state, snapshot: snapshot, left: exportedExtents(state.Range.Bounds), digest: xxhash.New()}
 }
 
 // Next returns the next keys and values: at least size bytes, or all the rest.

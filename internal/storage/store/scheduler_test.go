@@ -13,22 +13,21 @@ import (
 // nothing, so its estimated size is zero once the large one is deleted.
 func TestMetricsDoNotRaceWithTheMoveOfATable(t *testing.T) {
 	const tables = 20
-	key := func(i int) []byte { return dataKey(nil, sectionRows, 1, 1, tableKey(i)) }
 	fs := vfs.NewMem()
 	o := pebbleOptions(options(fs))
 	o.DisableAutomaticCompactions, o.LBaseMaxBytes = true, 1 // So compactions end above the last level.
 	db, err := pebble.Open("store", o)
 	r := rig{t: t}
 	r.must(err)
-	r.must(db.Set(key(2*tables), []byte(noise(1, 70_000)), pebble.NoSync))
-	r.must(db.Compact(t.Context(), key(2*tables), key(2*tables+1), false))
+	r.must(db.Set(tableKey(2*tables), []byte(noise(1, 70_000)), pebble.NoSync))
+	r.must(db.Compact(t.Context(), tableKey(2*tables), tableKey(2*tables+1), false))
 	for i := range tables {
-		r.must(db.Set(key(2*i), make([]byte, 128), pebble.NoSync))
-		r.must(db.Set(key(2*i+1), make([]byte, 1<<20), pebble.NoSync))
+		r.must(db.Set(tableKey(2*i), make([]byte, 128), pebble.NoSync))
+		r.must(db.Set(tableKey(2*i+1), make([]byte, 1<<20), pebble.NoSync))
 		r.must(db.Flush())
-		r.must(db.Delete(key(2*i+1), pebble.NoSync))
+		r.must(db.Delete(tableKey(2*i+1), pebble.NoSync))
 		r.must(db.Flush())
-		r.must(db.Compact(t.Context(), key(2*i), key(2*i+1), false))
+		r.must(db.Compact(t.Context(), tableKey(2*i), tableKey(2*i+1), false))
 	}
 	r.must(db.Close())
 
@@ -36,7 +35,7 @@ func TestMetricsDoNotRaceWithTheMoveOfATable(t *testing.T) {
 	defer r.close()
 	var done atomic.Bool
 	var readers sync.WaitGroup
-	for _, read := range []func(){func() { r.Debt() }, func() { r.estimateDiskUsage(key(0), key(2*tables)) }} {
+	for _, read := range []func(){func() { r.Debt() }, func() { r.estimateDiskUsage(tableKey(0), tableKey(2*tables)) }} {
 		readers.Go(func() {
 			for !done.Load() {
 				read()
@@ -46,7 +45,7 @@ func TestMetricsDoNotRaceWithTheMoveOfATable(t *testing.T) {
 	defer readers.Wait()
 	defer done.Store(true)
 	for i := range 3 * tables {
-		r.must(r.db.Compact(t.Context(), key(2*(i%tables)), key(2*(i%tables)+1), false))
+		r.must(r.db.Compact(t.Context(), tableKey(2*(i%tables)), tableKey(2*(i%tables)+1), false))
 	}
 	if r.metrics().Compact.MoveCount == 0 {
 		t.Error("no table was moved")

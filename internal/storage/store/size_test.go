@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func tableKey(i int) []byte { return fmt.Appendf(nil, "key-%04d", i) }
+func tableKey(i int) []byte {
+	return dataKey(nil, sectionRows, 1, 1, fmt.Appendf(nil, "key-%04d", i))
+}
 
 // addTable flushes a table of two keys that overlaps no other. One of its values is in a blob file.
 func (r rig) addTable(i int) {
