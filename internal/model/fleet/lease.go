@@ -42,18 +42,27 @@ func (m *Map) Grants(home string, may func(Span) bool) (grants []Grant) {
 type Candidacy string
 
 const (
-	// Candidate is a copy that cannot become the standby, so no failover can promote it, and the home needs no grant from it.
+	// Candidate is a copy that cannot become the standby, so no failover can promote it, and the home waits for it in nothing.
 	// A move can still make it the home, because the old one is frozen first.
 	Candidate Candidacy = "candidate"
 
-	// Nominee is a copy that may become the standby once the home's cell has stored that, and so needs its grant.
+	// Nominee is a copy that may become the standby once every range of the home knows that. So the home needs its grant, and a
+	// write that waits for the standby waits for it too. If it falls behind, it becomes a Candidate again.
 	Nominee Candidacy = "nominee"
 )
+
+// HasCandidate reports whether the span has an incoming copy on which its home does not depend.
+func (s Span) HasCandidate() bool {
+	return s.Standby != nil && s.Incoming != nil && s.Incoming.Candidacy == Candidate
+}
 
 // Grantors returns the followers that a failover could promote without the home's knowing. Unless the directory renews
 // the home's lease, all of them must.
 func (s Span) Grantors() []Follower {
-	return slices.DeleteFunc(s.Followers(), func(f Follower) bool { return f.Candidacy == Candidate && s.Standby != nil })
+	if s.HasCandidate() {
+		return []Follower{*s.Standby}
+	}
+	return s.Followers()
 }
 
 // A LeaseSource says whom a node has a lease from, which decides what the lease covers.
@@ -116,7 +125,7 @@ type LeaseNeed struct {
 	Epoch    Epoch
 	Revision Revision // Of the record that gave the range its role.
 
-	// Secondaries are the standby and the incoming copy, or zero for one that does not exist.
+	// Secondaries are the standby and the incoming copy, or zero for one that does not exist or is a Candidate.
 	Secondaries [2]keyspace.TableID
 }
 
@@ -150,8 +159,8 @@ type Leases []Lease
 //     map, so the map has no say. The range checks the grants against its own log instead: it needs
 //     one from each secondary that the log names, or one from a directory whose record is no older
 //     than the range's role. A secondary can be promoted only after it has copied the range, and the
-//     range lets it copy only once the log names it. A leader whose log is stale cannot commit a
-//     write or confirm a read.
+//     range lets it copy only once the log names it. A Candidate can be promoted only once the log has
+//     its nomination. A leader whose log is stale cannot commit a write or confirm a read.
 //
 // Without the second check, this could happen. The standby moves from west to north, and west does
 // not hear of it. A node of the home restarts with an old map, and west renews its lease. A failover

@@ -118,8 +118,8 @@ type Span struct {
 	Home Copy `json:"home"`
 
 	// Standby can be promoted at any moment. Incoming is being backfilled, to take
-	// over as the standby or as the home. The home needs both for a write that waits,
-	// and its Grantors for its lease. So once Incoming is among those, is backfilled, and is MemberReport.Counted,
+	// over as the standby or as the home. The home needs its Grantors for a write that waits,
+	// and for its lease. So once Incoming is among those, is backfilled, and has MemberReport.CountedIn,
 	// it can become the Standby without the home's knowing.
 	Standby  *Follower `json:"standby,omitempty"`
 	Incoming *Follower `json:"incoming,omitempty"`

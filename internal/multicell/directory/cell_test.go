@@ -242,7 +242,10 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 		})
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Backfill || c.backfilled(f.Table))
-	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready, Counted: ready && !c.uncounted}
+	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
+	if ready && !c.uncounted && !s.HasCandidate() {
+		member.CountedIn = s.Revision
+	}
 	if c.w.cell(s.Home.Cell).closed.hasLost(f) {
 		member.Ahead = []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: wallStart}}
 	}

@@ -179,8 +179,7 @@ func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 	d.put(s, "backfilling")
 }
 
-// hopeless reports whether an incoming copy should be given up. Until then the
-// home needs it for every write that waits, and perhaps for its standby's renewals.
+// hopeless reports whether an incoming copy should be given up. Until then the home keeps a backlog for it.
 func (d *draft) hopeless(s fleet.Span) bool {
 	st := d.standing(s, *s.Incoming)
 	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
@@ -201,6 +200,7 @@ func (d *draft) giveUp(s fleet.Span) {
 // stream wait for each other, so that the cell always holds one consistent cut.
 func (d *draft) upgrade(s fleet.Span) {
 	if d.replacementLags(s) {
+		d.withdrawNomination(s)
 		return
 	}
 	group := []fleet.Span{s}
@@ -230,19 +230,34 @@ func (d *draft) upgrade(s fleet.Span) {
 	}
 }
 
-// nominate has a home depend on its incoming copy for its lease, and reports whether it does. Until then the old standby
-// alone may be renewing that lease, and a failover to the new one would not stop it.
+// nominate has a home depend on its incoming copy, and reports whether it does. Until then the old standby alone may be
+// renewing its lease and confirming its writes, and a failover to the new one would neither stop it nor keep those.
 func (d *draft) nominate(s fleet.Span) (done bool) {
 	switch s.Incoming.Candidacy {
 	case fleet.Candidate:
-		s.Incoming = new(*s.Incoming)
-		s.Incoming.Candidacy = fleet.Nominee
-		d.put(s, "nominated its next standby")
+		d.put(withCandidacy(s, fleet.Nominee), "nominated its next standby")
 		return false
-	case fleet.Nominee:
-		return d.account(s, s.Home.Cell).Revision == s.Revision
+	case fleet.Nominee: // A count in an earlier revision may be of a nomination that was withdrawn.
+		return d.account(s, s.Home.Cell).Revision == s.Revision && d.standing(s, *s.Incoming).CountedIn == s.Revision
 	}
 	return true
+}
+
+// withdrawalSlack is how much further behind a nominee may fall than a copy may be when it is nominated. With none, a lag
+// that wavers around the limit would end every nomination before it could take effect.
+const withdrawalSlack = 2 * time.Second
+
+// withdrawNomination frees a home from a nominee that has fallen behind. The copy is kept, and may be nominated again.
+func (d *draft) withdrawNomination(s fleet.Span) {
+	if s.Incoming.Candidacy == fleet.Nominee && d.trailsStandby(s, withdrawalSlack) {
+		d.put(withCandidacy(s, fleet.Candidate), "withdrew the nomination of its next standby")
+	}
+}
+
+func withCandidacy(s fleet.Span, c fleet.Candidacy) fleet.Span {
+	s.Incoming = new(*s.Incoming)
+	s.Incoming.Candidacy = c
+	return s
 }
 
 // replacementSlack is how much further behind than a standby its replacement may be. A stream with nothing to copy
@@ -252,16 +267,20 @@ const replacementSlack = time.Second
 
 // replacementLags reports whether a span's incoming copy is too far behind to replace its standby. Acknowledgments
 // have stated that standby's lag, and a lag limit has gone by it, so to delete it would make them false.
-//
-// A standby that does not report may be working all the same, and is taken to be current. Only an operator's
-// failover of its cell says otherwise. A copy that replaces a broken stream's began after that stream had stopped.
+// A copy that replaces a broken stream's began after that stream had stopped.
 func (d *draft) replacementLags(s fleet.Span) bool {
 	if s.Standby == nil || backfillingAgain(s) {
 		return false
 	}
-	if !d.standing(s, *s.Incoming).Counted {
-		return true
-	}
+	uncounted := !s.HasCandidate() && d.standing(s, *s.Incoming).CountedIn == 0
+	return uncounted || d.trailsStandby(s, 0)
+}
+
+// trailsStandby reports whether an incoming copy is further behind than a replacement may be, by more than a margin.
+//
+// A standby that does not report may be working all the same, and is taken to be current. Only an operator's
+// failover of its cell says otherwise.
+func (d *draft) trailsStandby(s fleet.Span, margin time.Duration) bool {
 	present := d.standing(s, *s.Standby)
 	allowed := replacementSlack
 	switch {
@@ -274,7 +293,7 @@ func (d *draft) replacementLags(s fleet.Span) bool {
 		return false
 	}
 	lag := d.standing(s, *s.Incoming).stream.Lag
-	return lag == kv.LagUnknown || lag+d.silence(s.Incoming.Cell) > allowed
+	return lag == kv.LagUnknown || lag+d.silence(s.Incoming.Cell) > allowed+margin
 }
 
 // catchingUp reports whether a span's next standby is complete, and waits only to be as current as the present one.

@@ -93,7 +93,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 			report.Members = append(report.Members, fleet.MemberReport{
 				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: p.backfilled(), Lost: p.Lost,
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
-				Counted: r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First).counted(),
+				CountedIn: r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First).countedIn(),
 			})
 		}
 		return report, nil

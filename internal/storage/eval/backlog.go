@@ -185,12 +185,13 @@ func (e *Evaluator) enforceBacklogShare() {
 func (e *Evaluator) Shipped() kv.Timestamp { return e.batch.Meta.Span.Backlog.Last }
 
 // Copied reports whether the entries up to a clock would survive the loss of
-// the cell. The incoming copy counts too, for it may become the standby
+// the cell. An incoming copy counts too if it may become the standby
 // without this range's knowing; see successor.go.
 func (e *Evaluator) Copied(clock kv.Timestamp) bool {
 	o := &e.batch.Meta.Span.Backlog
 	standby, incoming := &o.Followers[0], &o.Followers[1]
-	return o.protected() && standby.Copied >= clock && (incoming.Copy == 0 || incoming.unanswered() || incoming.Copied >= clock)
+	exempt := incoming.Copy == 0 || e.batch.Meta.Span.Role.HasCandidate || incoming.unanswered()
+	return o.protected() && standby.Copied >= clock && (exempt || incoming.Copied >= clock)
 }
 
 // backlogAge bounds the age of this range's oldest write that a failover could drop.

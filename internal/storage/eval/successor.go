@@ -10,10 +10,12 @@ import (
 // The directory makes an incoming copy the standby without the home's knowing, and a failover may promote it at once. So
 // whatever a home says of its standby must hold for that copy too, from some moment before the directory can do so.
 //
-//   - A write that waits for the standby also waits for an incoming copy that the range has answered. The backfill of one
+//   - A fleet.Candidate cannot become the standby, so nothing depends on it: no write, no lag and no lease.
+//   - A write that waits for the standby also waits for any other incoming copy that the range has answered. The backfill of one
 //     that it has not answered will bring the write.
 //   - The stated lag and the lag limit go by the slower of the two once the copy is Counted. That is only when it is
-//     complete and close behind, or a slow backfill would stop the writers. The directory waits for every range to say so.
+//     complete and close behind, or a slow backfill would stop the writers. The directory waits for every range to say so,
+//     and for the copy to have all that was written before.
 //
 // See journal/5049-acknowledgments-stated-a-replaced-standbys-lag.md.
 
@@ -28,7 +30,7 @@ func (e *Evaluator) noteConfirmed(f *Follower, at kv.Timestamp) {
 		return
 	}
 	e.vouched[1] = confirmation{f.Copy, at}
-	if !f.Counted {
+	if !f.Counted && !e.batch.Meta.Span.Role.HasCandidate {
 		e.countIfCloseBehind(f)
 	}
 }

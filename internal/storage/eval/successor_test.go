@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -29,12 +30,12 @@ func TestAnIncomingCopyCountsInTheLagOnceItHasBeenCloseBehind(t *testing.T) {
 		return r.write("k", "later")
 	}
 	r.reportLag(standbyCopy, 0)
-	counted := r.reportLag(incomingCopy, time.Minute).Counted
+	counted := r.reportLag(incomingCopy, time.Minute).CountedIn != 0
 	if result := writeAfterStall(); counted || result.Code != kv.OK || result.Lag > time.Second {
 		t.Errorf("a copy that is far behind is counted: %t, and a write got %+v", counted, result)
 	}
 
-	if !r.reportLag(incomingCopy, time.Second).Counted || r.write("k", "v").Lag < time.Second {
+	if r.reportLag(incomingCopy, time.Second).CountedIn == 0 || r.write("k", "v").Lag < time.Second {
 		t.Error("a copy that is close behind is not counted")
 	}
 	r.elect()
@@ -57,6 +58,28 @@ func TestAWriteWaitsForAnIncomingCopyFromItsFirstAnswer(t *testing.T) {
 		}
 		if first, _ := r.pull(eval.Pull{Follower: incomingCopy}); first.Last < clock {
 			t.Errorf("the copy could be complete at %d, without the write at %d", first.Last, clock)
+		}
+	}
+}
+
+func TestNothingDependsOnACandidateThoughItWasOnceNominated(t *testing.T) {
+	r := newCopyRig(t)
+	for i, candidate := range []bool{true, false, true, false} {
+		role := eval.Role{Epoch: 1, Revision: fleet.Revision(i + 1), Mode: eval.Home, HasCandidate: candidate}
+		r.assign(role, standbyCopy, incomingCopy)
+		r.elect()
+		r.reportLag(standbyCopy, 0)
+		counted := r.reportLag(incomingCopy, time.Second).CountedIn == role.Revision
+		result := r.write("k", "v")
+		r.copyAll(standbyCopy)
+		need, _ := r.leader.Leased()
+		for what, depends := range map[string]bool{
+			"the count": counted, "the stated lag": result.Lag >= time.Second,
+			"a write that waits": !r.leader.Copied(result.Clock), "the lease": need.Secondaries[1] != 0,
+		} {
+			if depends == candidate {
+				t.Errorf("with the role %+v, %s depends on the incoming copy: %t", role, what, depends)
+			}
 		}
 	}
 }
