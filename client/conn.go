@@ -61,6 +61,10 @@ type conn struct {
 
 	// inTurn is the writer's own list of the queues that have calls to send.
 	inTurn []*rangeQueue
+
+	// statedTime is from the node's welcome. The writer uses it up when it first needs an ID, so that a cell which is never
+	// written to has no say in idClock.forCallers.
+	statedTime clockCorrection
 }
 
 // run dials the node, serves the connection, and returns why it ended.
@@ -70,6 +74,7 @@ func (c *conn) run(ctx context.Context, n *node, hello wire.Hello) error {
 	if dialed.err != nil {
 		return dialed.err
 	}
+	c.statedTime = dialed.stated
 	c.roundTrip.Store(int64(dialed.took))
 	c.noteHeard()
 	socket := dialed.socket
@@ -79,6 +84,16 @@ func (c *conn) run(ctx context.Context, n *node, hello wire.Hello) error {
 	r.goroutines.Go(func() { c.cancel(c.writeLoop(ctx, socket)) })
 	c.cancel(c.readLoop(socket))
 	return context.Cause(ctx)
+}
+
+// dateForID returns the time for a new request ID that goes to a cell. Only the writer calls it.
+func (c *conn) dateForID(cell *cellState, now time.Time) kv.Timestamp {
+	clock := c.router.ids.clock
+	if c.statedTime.cellTime != 0 {
+		clock.welcomed(cell, c.statedTime, now)
+		c.statedTime = clockCorrection{}
+	}
+	return clock.date(cell.correction.Load())
 }
 
 // schedule tells the writer that a queue has calls to send. It does not wake the writer.

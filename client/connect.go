@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -23,6 +24,7 @@ type dialResult struct {
 	socket net.Conn
 	err    error
 	took   time.Duration
+	stated clockCorrection // From the welcome. Its time is zero if the node stated none.
 }
 
 // An overdueDial passes the result of a node's overdue dial to a later conn. It is safe for concurrent use.
@@ -38,8 +40,8 @@ func (r *router) open(ctx context.Context, n *node, hello wire.Hello) dialResult
 	r.goroutines.Go(func() {
 		defer cancel()
 		start := time.Now()
-		socket, err := wire.Connect(wire.WithClock(dialCtx, r.ids.clock.wall), r.dial, n.addr, hello)
-		own <- dialResult{socket, err, time.Since(start)}
+		socket, cellTime, err := wire.ConnectStamped(wire.WithClock(dialCtx, r.ids.clock.wall), r.dial, n.addr, hello)
+		own <- dialResult{socket, err, time.Since(start), clockCorrection{kv.Timestamp(cellTime), time.Now()}}
 	})
 
 	var result dialResult

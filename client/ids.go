@@ -15,12 +15,16 @@ const (
 	// for the delay of the answer that carried the time, and is far inside what a cell accepts.
 	clockAgreement = time.Second
 
+	// welcomeSlack is how far the time in a node's welcome must be from this machine's to correct it. That is half of what
+	// a cell accepts, and no less than a connection may take to open.
+	welcomeSlack = 30 * time.Second
+
 	// confirmationLife is for how long one cell's acceptance of this machine's clock outweighs another's refusal. It
 	// is short because the clock may have stepped since.
 	confirmationLife = 10 * time.Second
 )
 
-// A clockCorrection is a time that a cell stated when it refused a request ID for its date. It runs on by the monotonic
+// A clockCorrection is a time that a cell stated, in a welcome or in refusing a request ID for its date. It runs on by the monotonic
 // clock, so that it stays right when this machine's wall clock is put right.
 type clockCorrection struct {
 	cellTime kv.Timestamp
@@ -49,6 +53,14 @@ func (c *idClock) date(correction *clockCorrection) kv.Timestamp {
 		return kv.TimestampOf(c.wall())
 	}
 	return correction.cellTime.Add(time.Since(correction.received))
+}
+
+// welcomed takes the time in a node's welcome for a refusal, if its cell might refuse the next ID. To wait for the real one
+// would be too late: if that were lost, the write would be in doubt, and would have to keep an ID that is never accepted.
+func (c *idClock) welcomed(by *cellState, stated clockCorrection, now time.Time) {
+	if cellTime := c.date(&stated); by.correction.Load() == nil && cellTime.Sub(c.date(nil)).Abs() > welcomeSlack {
+		c.refused(by, cellTime, now)
+	}
 }
 
 // refused takes the time that a cell stated when it refused an ID for its date.

@@ -218,7 +218,7 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 		}
 		if c.attempts.ownID && c.id.IsZero() {
 			if idDate == 0 {
-				idDate = ids.clock.date(q.cell.correction.Load())
+				idDate = conn.dateForID(q.cell, now)
 			}
 			c.id = ids.next(idDate)
 		}

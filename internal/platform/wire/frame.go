@@ -41,7 +41,7 @@ type Kind uint8
 // The values are part of the wire format.
 const (
 	KindHello     Kind = iota + 1 // Hello, as JSON.
-	KindWelcome                   // Empty, except to a peer: see WelcomePeer.
+	KindWelcome                   // Empty, or a stamp: see WelcomeStamped.
 	KindError                     // Rejection, as JSON. The sender then hangs up.
 	KindCommands                  // See AppendCall.
 	KindResults                   // See AppendAnswer.

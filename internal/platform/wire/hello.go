@@ -151,12 +151,12 @@ func ParseRejection(body []byte) error {
 // Connect dials addr and says hello. It returns once the node has accepted;
 // if the node declines, the error is a *Rejection. It speaks TLS if the token has a Pin.
 func Connect(ctx context.Context, dial DialFunc, addr string, hello Hello) (net.Conn, error) {
-	conn, _, err := ConnectPeer(ctx, dial, addr, hello)
+	conn, _, err := ConnectStamped(ctx, dial, addr, hello)
 	return conn, err
 }
 
-// ConnectPeer is Connect, and also returns the Boot that the other end gave to WelcomePeer.
-func ConnectPeer(ctx context.Context, dial DialFunc, addr string, hello Hello) (_ net.Conn, boot int64, _ error) {
+// ConnectStamped is Connect, and also returns the stamp that the other end gave to WelcomeStamped, or zero.
+func ConnectStamped(ctx context.Context, dial DialFunc, addr string, hello Hello) (_ net.Conn, stamp int64, _ error) {
 	if pin := PinIn(hello.Token); pin != "" {
 		dial = Secured(dial, pin.ConfigAt(clockOf(ctx)))
 	}
@@ -165,7 +165,7 @@ func ConnectPeer(ctx context.Context, dial DialFunc, addr string, hello Hello) (
 		return nil, 0, err
 	}
 	disarm := context.AfterFunc(ctx, func() { conn.Close() })
-	boot, err = greet(conn, hello)
+	stamp, err = greet(conn, hello)
 	if !disarm() {
 		return nil, 0, ctx.Err()
 	}
@@ -173,10 +173,10 @@ func ConnectPeer(ctx context.Context, dial DialFunc, addr string, hello Hello) (
 		conn.Close()
 		return nil, 0, err
 	}
-	return conn, boot, nil
+	return conn, stamp, nil
 }
 
-func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
+func greet(conn net.Conn, hello Hello) (stamp int64, _ error) {
 	hello.Version = hello.Purpose.Version()
 	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
 		return 0, err
@@ -225,9 +225,10 @@ func Welcome(conn net.Conn) error {
 	return err
 }
 
-// WelcomePeer accepts a peer's hello, and tells it which process it has reached.
-func WelcomePeer(conn net.Conn, boot int64) error {
-	_, err := conn.Write(Frame(KindWelcome, binary.BigEndian.AppendUint64(nil, uint64(boot))))
+// WelcomeStamped accepts a hello. The stamp tells a peer the Boot of the process that it has reached, and a client the cell
+// time, or zero if that is not agreed yet.
+func WelcomeStamped(conn net.Conn, stamp int64) error {
+	_, err := conn.Write(Frame(KindWelcome, binary.BigEndian.AppendUint64(nil, uint64(stamp))))
 	return err
 }
 

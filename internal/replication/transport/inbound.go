@@ -69,7 +69,7 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 			wire.Reject(conn, wire.RejectNotReady, "the conversation has ended, or there are too many spare connections")
 			return
 		}
-		m.read(in, conn, reader, wire.WelcomePeer(conn, m.config.Hello.Boot))
+		m.read(in, conn, reader, wire.WelcomeStamped(conn, m.config.Hello.Boot))
 		return
 	}
 
@@ -83,7 +83,7 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 		wire.Rejection{Code: wire.RejectSuperseded, Message: errSuperseded.Error(), Boot: int64(later.Boot), Addr: later.Addr}.Send(conn)
 		return
 	}
-	err := wire.WelcomePeer(conn, m.config.Hello.Boot)
+	err := wire.WelcomeStamped(conn, m.config.Hello.Boot)
 	m.awaitSaved(from, in)
 	<-in.turn
 	m.read(in, conn, reader, err)

@@ -183,7 +183,7 @@ func (l *link) converse() error {
 func (l *link) connect(ctx context.Context, addr string, hello wire.Hello) (_ net.Conn, reached cell.Boot, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, boot, err := wire.ConnectPeer(ctx, l.mesh.config.Dial, addr, hello)
+	conn, boot, err := wire.ConnectStamped(ctx, l.mesh.config.Dial, addr, hello)
 	if r, ok := errors.AsType[*wire.Rejection](err); ok && r.Code == wire.RejectSuperseded {
 		l.mesh.note(cell.Processes{cell.NodeID(hello.From): {Boot: cell.Boot(r.Boot), Addr: r.Addr}})
 	}

@@ -405,7 +405,7 @@ func echoPings(conn net.Conn) {
 	reader := bufio.NewReader(conn)
 	_, err := wire.ReadHello(reader)
 	if err == nil {
-		err = wire.WelcomePeer(conn, 0)
+		err = wire.WelcomeStamped(conn, 0)
 	}
 	for kind := wire.Kind(0); err == nil; kind, _, err = wire.ReadFrame(reader) {
 		if kind == wire.KindPing {

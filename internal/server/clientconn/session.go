@@ -59,6 +59,9 @@ type Node interface {
 	// Frames returns the memory for arriving frames that all the node's sessions share.
 	Frames() *FrameMemory
 
+	// AgreedTime returns the cell time, or zero until clocks have agreed on it.
+	AgreedTime() kv.Timestamp
+
 	// Locate asks other nodes, or holds a question, only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
 
@@ -118,7 +121,7 @@ func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wir
 	var helpers sync.WaitGroup
 	helpers.Go(s.write)
 
-	err := wire.Welcome(conn)
+	err := wire.WelcomeStamped(conn, int64(node.AgreedTime()))
 	for err == nil {
 		err = s.read(ctx, reader, &helpers)
 	}

@@ -68,6 +68,8 @@ func connectFor(t *testing.T, purpose wire.Purpose, replies *ReplyMemory, frames
 func (r *rig) Replies() *ReplyMemory { return r.replies }
 func (r *rig) Frames() *FrameMemory  { return r.frames }
 
+func (r *rig) AgreedTime() kv.Timestamp { return 0 }
+
 func (s *session) backlog() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -36,6 +36,13 @@ func (d sessionNode) Replies() *clientconn.ReplyMemory { return &d.plane.replies
 
 func (d sessionNode) Frames() *clientconn.FrameMemory { return d.plane.frames }
 
+func (d sessionNode) AgreedTime() kv.Timestamp {
+	if now, agreed := d.plane.CellTime(); agreed {
+		return kv.TimestampOf(now)
+	}
+	return 0
+}
+
 func (d sessionNode) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }
 
 // How long a Locate waits for news of a table that is unknown, or of one that is known.

@@ -98,7 +98,7 @@ func TestACommandsWaitInTheKernelCountsTowardItsTimeout(t *testing.T) {
 	r.slowDown(t, roundTrip)
 	began := time.Now()
 	reply := c.pipeline(append(commands, "INCR "+tag)...)[len(commands)]
-	if waited := time.Since(began); waited > 2*timeout && !strings.HasPrefix(reply, "-REFUSED") {
+	if waited := time.Since(began); !strings.HasPrefix(reply, "-REFUSED") {
 		t.Errorf("an INCR that had waited for %v got %s", waited, reply)
 	}
 }
@@ -236,7 +236,7 @@ func TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate(t *testing.T) {
 	go io.WriteString(c.Conn, strings.Repeat(request, requests)+"INCR "+unique()+"\r\n")
 	replies, err := c.receiveAll(3*requests + 1)
 	must(t, err)
-	if reply, waited := replies[3*requests], time.Since(began); waited > 2*timeout && !strings.Contains(reply, waitedTooLong) {
+	if reply, waited := replies[3*requests], time.Since(began); !strings.Contains(reply, waitedTooLong) {
 		t.Errorf("an INCR that had waited for %v got %s", waited, reply)
 	}
 }

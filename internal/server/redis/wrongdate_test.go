@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/redis"
@@ -33,16 +31,11 @@ func (c lossyConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// A node starts a year behind, and takes a write before it has the cell time. The write's first attempt is lost.
-// With a right clock, the second attempt is applied.
+// A node starts with a wrong clock, and takes a write before it has the cell time. The write's first attempt is lost.
 func TestANodeWithoutTheCellTimeLeavesNoWriteInDoubtForItsDate(t *testing.T) {
 	t.Run("with a right clock", func(t *testing.T) { writeWithALostAttempt(t, 0) })
-	t.Run("a year behind", func(t *testing.T) {
-		if knownbug.Expect(t, knownbug.Bug{ID: "review-2751", Symptom: `INCR got .*request_id_too_old`}) {
-			return
-		}
-		writeWithALostAttempt(t, -365*24*time.Hour)
-	})
+	t.Run("a year behind", func(t *testing.T) { writeWithALostAttempt(t, -365*24*time.Hour) })
+	t.Run("a year ahead", func(t *testing.T) { writeWithALostAttempt(t, 365*24*time.Hour) })
 }
 
 func writeWithALostAttempt(t *testing.T, offset time.Duration) {
@@ -93,7 +86,7 @@ func writeWithALostAttempt(t *testing.T, offset time.Duration) {
 		}
 	})
 
-	if reply := r.connect(t).do("INCR " + key); reply != ":1" && !strings.Contains(reply, "REFUSED") {
+	if reply := r.connect(t).do("INCR " + key); reply != ":1" {
 		t.Errorf("INCR got %s", reply)
 	}
 }
