@@ -40,13 +40,13 @@ type cellConn struct {
 	timer      *time.Timer // Nil while there are no calls.
 	trouble    string      // The last failure of a link.
 
-	nextCheck map[line]time.Time // When each line's path may next be checked.
+	checks checkPace
 }
 
 func newCellConn(ctx context.Context, cfg Config, cell string, totals *[classCount]atomic.Int64) *cellConn {
 	return &cellConn{
 		ctx: ctx, cfg: cfg, cell: cell, totals: totals,
-		links: map[line]*link{}, routeTable: newRouteTable(), nextCheck: map[line]time.Time{},
+		links: map[line]*link{}, routeTable: newRouteTable(), checks: checkPace{next: map[line]time.Time{}},
 	}
 }
 

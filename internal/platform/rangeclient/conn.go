@@ -29,7 +29,7 @@ func (o *cellConn) connect(l line, now time.Time) *link {
 	}
 	maps.DeleteFunc(o.links, func(_ line, k *link) bool { return !k.failed.IsZero() && now.Sub(k.failed) >= redialPause })
 	ctx, k := o.newLink(l)
-	go o.run(ctx, k, o.hello())
+	go o.run(ctx, k, o.hello(), connectTimeout+o.checks.slowness(now))
 	return k
 }
 
@@ -52,15 +52,27 @@ func (o *cellConn) hello() wire.Hello {
 }
 
 // run ends when the link is hung up, or the range client's context ends.
-func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello) {
-	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
-	conn, err := wire.Connect(dialCtx, o.cfg.Dial, k.addr, hello)
+func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello, dialTimeout time.Duration) {
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	conn, err := o.dial(dialCtx, k.addr, hello)
 	cancel()
 	if err != nil {
 		o.fail(k, err)
 		return
 	}
 	o.serve(ctx, k, conn)
+}
+
+// dial opens a connection, and notes how long that took. The caller does not hold o.mu.
+func (o *cellConn) dial(ctx context.Context, addr string, hello wire.Hello) (net.Conn, error) {
+	began := time.Now()
+	conn, err := wire.Connect(ctx, o.cfg.Dial, addr, hello)
+	if err == nil {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.checks.noteDial(time.Since(began), time.Now())
+	}
+	return conn, err
 }
 
 // serve carries a link's traffic over an open connection, until either ends.

@@ -35,13 +35,6 @@ const (
 	// maxRelays is how many relays one path check tries, since any of them may be dead too.
 	maxRelays = 3
 
-	// minCheckPause is the least time between two checks of one line.
-	minCheckPause = time.Second
-
-	// checkPause follows a check that found the direct path working, which bounds what checks cost on a saturated link. It is
-	// also how often a relayed connection tries whether its cut has healed.
-	checkPause = 5 * time.Second
-
 	// idleWait is how long a healthy relayed connection is given to finish its commands before a direct one replaces it.
 	idleWait = time.Second
 )
@@ -52,20 +45,14 @@ type path struct {
 	relay string   // The address of the node that relays the connection, or "" if it is direct.
 }
 
-// checkPath starts a path check for a line, unless one is running or ended recently. The caller holds o.mu.
+// checkPath starts a path check for a line, unless it must wait its turn. The caller holds o.mu.
 func (o *cellConn) checkPath(l line, now time.Time) {
-	if o.cfg.Relays == nil || now.Before(o.nextCheck[l]) {
+	if o.cfg.Relays == nil || !o.checks.begin(l, now) {
 		return
 	}
-	for other, next := range o.nextCheck {
-		if now.After(next) {
-			delete(o.nextCheck, other)
-		}
-	}
-	o.nextCheck[l] = now.Add(connectTimeout + idleWait)
-	hello := o.hello()
+	hello, slowness := o.hello(), o.checks.slowness(now)
 	go func() {
-		found := o.dialAnyPath(l.addr, hello)
+		found := o.dialAnyPath(l.addr, hello, slowness)
 		pause := minCheckPause
 		if found.conn != nil {
 			switched := o.switchPath(l, found)
@@ -75,7 +62,7 @@ func (o *cellConn) checkPath(l line, now time.Time) {
 		}
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.nextCheck[l] = time.Now().Add(pause)
+		o.checks.end(l, pause, time.Now())
 	}()
 }
 
@@ -88,18 +75,18 @@ func (o *cellConn) checkIfHealed(k *link, now time.Time) {
 }
 
 // dialAnyPath returns the first path to addr on which the node accepts the hello, or a zero path if there is none.
-func (o *cellConn) dialAnyPath(addr string, hello wire.Hello) path {
+func (o *cellConn) dialAnyPath(addr string, hello wire.Hello, slowness time.Duration) path {
 	relays := slices.DeleteFunc(slices.Clone(o.cfg.Relays()), func(relay string) bool { return relay == addr })
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	candidates := append([]string{""}, relays[:min(len(relays), maxRelays)]...)
 
-	ctx, cancel := context.WithTimeout(o.ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(o.ctx, connectTimeout+slowness)
 	defer cancel()
 	results := make(chan path)
 	for i, relay := range candidates {
 		go func() {
 			select {
-			case <-time.After(time.Duration(i) * relayHeadStart):
+			case <-time.After(time.Duration(i) * (relayHeadStart + slowness)):
 				results <- o.dialPath(ctx, addr, relay, hello)
 			case <-ctx.Done():
 				results <- path{}
@@ -126,7 +113,7 @@ func (o *cellConn) dialPath(ctx context.Context, addr, relay string, hello wire.
 		firstHop = relay
 		hello.RelayTo = addr
 	}
-	conn, err := wire.Connect(ctx, o.cfg.Dial, firstHop, hello)
+	conn, err := o.dial(ctx, firstHop, hello)
 	if err != nil {
 		return path{}
 	}

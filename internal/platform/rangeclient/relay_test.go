@@ -1,7 +1,10 @@
 package rangeclient
 
 import (
+	"context"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,5 +85,46 @@ func TestASlowNodeIsNotACutLink(t *testing.T) {
 				t.Errorf("%d commands were relayed, and the leader ran %v", f.relayed, f.ran)
 			}
 		})
+	})
+}
+
+// Several nodes have just restarted. Their handshakes share a link on which one alone takes 200 ms, and answers wait in its queue.
+func TestPathChecksLeaveASaturatedLinkToTheCommands(t *testing.T) {
+	story(t, 2*time.Second, func(t *testing.T, f *farCell) {
+		const nodes, handshake, step, lasts = 6, 200 * time.Millisecond, 50 * time.Millisecond, time.Minute
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var shaking, spent atomic.Int64
+		cfg := f.cfg
+		cfg.Relays = func() []string { return []string{"relay-1", "relay-2", "relay-3"} }
+		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			shaking.Add(1)
+			for left := handshake; left > 0 && ctx.Err() == nil; time.Sleep(step) {
+				share := step / time.Duration(shaking.Load())
+				left -= share
+				spent.Add(int64(share))
+			}
+			if shaking.Add(-1); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return f.dial(ctx, addr)
+		}
+		var answered atomic.Int64
+		for range nodes {
+			c := New(ctx, cfg)
+			for _, kind := range []kv.OpKind{kv.Call, kv.Control} {
+				go func() {
+					for ctx.Err() == nil {
+						if c.Transfer(ctx, "far", kv.Internal(kind, 7, 0, []byte{0}), lasts).Code == kv.OK {
+							answered.Add(1)
+						}
+					}
+				}()
+			}
+		}
+		time.Sleep(lasts)
+		if spent := time.Duration(spent.Load()); spent > lasts/3 || answered.Load() < 200 {
+			t.Errorf("handshakes took the link for %v of %v, and %d commands were answered", spent, lasts, answered.Load())
+		}
 	})
 }
