@@ -79,7 +79,7 @@ func refusesOnlyWrites(err error) bool {
 // troubleIn returns err if the commands that wait behind it must be refused too. They need not be if the range has
 // answered, and will not apply the request, or if the request was never sent for lack of memory.
 func troubleIn(err error) error {
-	if err == nil || err == errNoRoom || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
+	if err == nil || err == errNoRoom || err == errContended || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
 		return nil
 	}
 	if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown) {
@@ -142,14 +142,20 @@ func (b batch) finishBadSums(ctx context.Context, badSum error, done func(error)
 }
 
 func (b batch) show(items []client.Item) {
-	now := b.now()
+	now, largest := b.now(), -1
 	for _, u := range b {
 		for place, s := range u.all {
 			if u.call.replies[place] = s.reply(entryOf(items[0], now)); s.kind == watch {
 				u.call.marks[place] = mark{s.key, items[0].Found, items[0].Version}
 			}
+			if s.kind == read {
+				largest = max(largest, len(items[0].Value))
+			}
 			items = items[1:]
 		}
+	}
+	if largest >= 0 {
+		b[0].lane.reads.note(largest)
 	}
 }
 
@@ -158,11 +164,11 @@ func (b batch) runDrafted(ctx context.Context, done func(error)) {
 	go func() { b.finish(b.redraft(ctx), done) }()
 }
 
-// finish ends the batch, unless it was invalid. Nothing has changed then, and halving it finds the unit that is to
+// finish ends the batch, unless it was invalid or entangled. Nothing has changed then, and halving it finds the unit that is to
 // blame. If the units are only too large together, it finds batches that fit.
 func (b batch) finish(err error, done func(error)) {
 	switch {
-	case len(b) > 1 && errors.Is(err, client.ErrInvalid):
+	case len(b) > 1 && errors.Is(err, client.ErrInvalid), err == errEntangled:
 		b.runInHalves(done)
 	case len(b) > 1 && refusesOnlyWrites(err):
 		b.runWithoutWrites(err, done)

@@ -36,6 +36,7 @@ type unit struct {
 	position keyspace.Position
 	places   []int // In the plan. If nil, it has them all.
 	serial   int   // Among its connection's.
+	lane     *lane
 
 	held int
 	err  error

@@ -37,7 +37,24 @@ func (b batch) redraft(ctx context.Context) error {
 		if !spoiled {
 			return err
 		}
+		if again && !b.hasSameKeys() {
+			return errEntangled
+		}
 	}
+}
+
+// errEntangled says that a batch must be divided, because a key of one unit may be spoiling the writes of the others.
+var errEntangled = errors.New("redis: a key that not every unit has keeps changing")
+
+func (b batch) hasSameKeys() bool {
+	keysOf := func(u *unit) (keys []string) {
+		for _, s := range u.all {
+			keys = append(keys, s.key)
+		}
+		return keys
+	}
+	first := keysOf(b[0])
+	return !slices.ContainsFunc(b[1:], func(u *unit) bool { return !slices.Equal(keysOf(u), first) })
 }
 
 // draftOnce is one try of redraft. It reports whether another client's write spoiled it.

@@ -13,8 +13,8 @@ func (d *Listener) Held() int64 { return d.budget.Held() }
 func (d *Listener) Waiting() (n int) {
 	d.lanes.mu.Lock()
 	defer d.lanes.mu.Unlock()
-	for _, units := range d.lanes.waiting {
-		n += len(units)
+	for _, lane := range d.lanes.busy {
+		n += len(lane.waiting)
 	}
 	return n
 }

@@ -14,8 +14,13 @@ import (
 // listener's clients get the answers that a server with a single thread would give.
 // The connections' windows bound what waits here.
 type lanes struct {
-	mu      sync.Mutex
-	waiting map[laneKey][]*unit // A lane is here for as long as it has a batch out.
+	mu   sync.Mutex
+	busy map[laneKey]*lane // A lane is here for as long as it has a batch out.
+}
+
+type lane struct {
+	waiting []*unit
+	reads   readHistory // The batch that is out owns it.
 }
 
 type laneKey struct {
@@ -24,7 +29,7 @@ type laneKey struct {
 	task     *client.Client // A task may be kept waiting for its permit, and must hold up nobody else.
 }
 
-func (u *unit) lane() laneKey {
+func (u *unit) laneKey() laneKey {
 	login := u.call.login
 	key := laneKey{table: login.table.Name(), position: u.position}
 	if login.task {
@@ -34,7 +39,7 @@ func (u *unit) lane() laneKey {
 }
 
 func newLanes() *lanes {
-	return &lanes{waiting: map[laneKey][]*unit{}}
+	return &lanes{busy: map[laneKey]*lane{}}
 }
 
 // enter puts all the units of one call in their lanes at once.
@@ -42,11 +47,12 @@ func (l *lanes) enter(units []unit) {
 	first := make([]*unit, 0, 8)
 	l.mu.Lock()
 	for i := range units {
-		u, key := &units[i], units[i].lane()
-		if waiting, busy := l.waiting[key]; busy {
-			l.waiting[key] = append(waiting, u)
+		u, key := &units[i], units[i].laneKey()
+		if u.lane = l.busy[key]; u.lane != nil {
+			u.lane.waiting = append(u.lane.waiting, u)
 		} else {
-			l.waiting[key], first = nil, append(first, u)
+			u.lane = new(lane)
+			l.busy[key], first = u.lane, append(first, u)
 		}
 		u.call.conn.entered++
 		u.serial = u.call.conn.entered
@@ -58,7 +64,7 @@ func (l *lanes) enter(units []unit) {
 }
 
 func (l *lanes) send(b batch) {
-	key := b[0].lane()
+	key := b[0].laneKey()
 	b.run(func(trouble error) { l.advance(key, trouble) })
 }
 
@@ -66,21 +72,22 @@ func (l *lanes) send(b batch) {
 // it would wait as long again, and might overtake a write whose outcome is unknown.
 func (l *lanes) advance(key laneKey, trouble error) {
 	l.mu.Lock()
-	waiting := l.waiting[key]
+	lane := l.busy[key]
+	waiting := lane.waiting
 	if len(waiting) == 0 || trouble != nil {
-		delete(l.waiting, key)
+		delete(l.busy, key)
 		l.mu.Unlock()
 		if trouble != nil {
 			batch(waiting).end(as(client.ErrRefused, trouble))
 		}
 		return
 	}
-	next, rest := nextBatch(waiting)
+	next, rest := nextBatch(waiting, lane.reads)
 	var late batch
 	if next[0].call.inBulk {
 		rest, late = withoutLate(rest)
 	}
-	l.waiting[key] = rest
+	lane.waiting = rest
 	l.mu.Unlock()
 	late.end(errWaitedTooLong)
 	l.send(next)
@@ -91,11 +98,14 @@ const maxPassed = 1024
 
 // nextBatch takes the first unit, and the later ones that can go with it. It passes over those that can wait, or a lane
 // that is used in several ways would carry only one or two units in each round trip.
-func nextBatch(waiting []*unit) (next batch, rest []*unit) {
+func nextBatch(waiting []*unit, reads readHistory) (next batch, rest []*unit) {
 	var passed []*unit
 	steps, bytes := 0, 0
+	var uses use
 	for _, u := range waiting {
-		if len(next) > 0 && !u.mayJoin(next[len(next)-1]) {
+		use := u.use()
+		mixes := use != 0 && uses&^use != 0
+		if len(next) > 0 && !u.mayJoin(next[len(next)-1]) || mixes && (u.mayRunLater() || !reads.allSmall()) {
 			if !u.mayRunLater() || len(passed) == maxPassed {
 				break
 			}
@@ -109,7 +119,7 @@ func nextBatch(waiting []*unit) (next batch, rest []*unit) {
 		if len(next) > 0 && !fits {
 			break
 		}
-		next = append(next, u)
+		next, uses = append(next, u), uses|use
 	}
 	rest = waiting[len(next):]
 	copy(rest, passed)

@@ -99,6 +99,6 @@ func (p *pipeline) begin(sentAfter, read time.Time, unrepeatable bool, now time.
 // needsOwnRound notes a load's next unit, and reports whether it waits for the last one and cannot share its batch.
 func (p *pipeline) needsOwnRound(u *unit) bool {
 	lastLane, lastWay := p.lastLane, p.lastWay
-	p.lastLane, p.lastWay = u.lane(), u.way()
+	p.lastLane, p.lastWay = u.laneKey(), u.way()
 	return p.lastLane == lastLane && (p.lastWay == taken || p.lastWay != lastWay)
 }

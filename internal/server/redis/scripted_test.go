@@ -170,3 +170,74 @@ func TestGetsOfManyClientsShareARequestThoughTakesCameBetweenThem(t *testing.T) 
 		t.Errorf("%d GETs waited together, and the longest request had %d", clients/2, got)
 	}
 }
+
+// alternateGetsAndCounters sends one pipeline. It returns the requests that the cell got, and how many of the GETs were in
+// a request that writes, whose answer a range stores.
+func alternateGetsAndCounters(t *testing.T, pairs, valueSize int) (requests, storedGets int64) {
+	var all, stored atomic.Int64
+	var held sync.RWMutex
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) (result kv.Result) {
+		held.RLock()
+		defer held.RUnlock()
+		all.Add(1)
+		for _, op := range cmd.Ops {
+			item := kv.Item{Found: true, Value: []byte("1")}
+			if op.Kind == kv.Get {
+				item.Value = make([]byte, valueSize)
+			}
+			if op.Kind == kv.Get && cmd.Writes() {
+				stored.Add(1)
+			}
+			result.Items = append(result.Items, item)
+		}
+		return result
+	}))
+	c := r.connect(t)
+	held.Lock()
+	must(t, c.send(slices.Repeat([]string{"GET {mug}page", "INCR {mug}views"}, pairs)...))
+	eventually(t, "the pipeline waits in its lane", func() bool { return r.Waiting() == 2*pairs-1 })
+	held.Unlock()
+	_, err := c.receiveAll(2 * pairs)
+	must(t, err)
+	return all.Load(), stored.Load()
+}
+
+func TestAGetBesideWritesOfItsTagIsNotStored(t *testing.T) {
+	if _, stored := alternateGetsAndCounters(t, 20, 2000); stored > 0 {
+		t.Errorf("%d GETs went in requests that write", stored)
+	}
+}
+
+func TestALongPipelineOfSmallReadsAndWritesSharesRoundTrips(t *testing.T) {
+	if requests, _ := alternateGetsAndCounters(t, 50, 10); requests > 25 {
+		t.Errorf("100 commands took %d requests", requests)
+	}
+}
+
+func TestAGuardedWriteIsNotSpoiledByAKeyThatOnlyAnotherCommandReads(t *testing.T) {
+	var held sync.RWMutex
+	r := new(rig)
+	r.listen(t, time.Minute, scriptedCell(func(cmd *kv.Command) (result kv.Result) {
+		held.RLock()
+		defer held.RUnlock()
+		for i, op := range cmd.Ops {
+			var item kv.Item
+			if string(op.Key) == "{mug}stock" {
+				if item = (kv.Item{Found: true, Version: 1, Value: []byte("5")}); cmd.Writes() { // It has changed again.
+					return kv.Result{Code: kv.ConditionFailed, FailedOp: i, Items: []kv.Item{item}}
+				}
+			}
+			result.Items = append(result.Items, item)
+		}
+		return result
+	}))
+	c := r.connect(t)
+	held.Lock()
+	must(t, c.send("GET {mug}stock", "SETNX {mug}stock 100", "SET {mug}order paid NX"))
+	eventually(t, "both wait behind the GET", func() bool { return r.Waiting() == 2 })
+	held.Unlock()
+	if replies, err := c.receiveAll(3); err != nil || replies[1] != ":0" || replies[2] != "+OK" {
+		t.Errorf("got %q, %v", replies, err)
+	}
+}
