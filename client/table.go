@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 	"sync/atomic"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -64,7 +65,8 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 // Scan reads one page of the keys that start with prefix, in order. If the
 // Result has More, pass its last key to [After] for the next page.
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
-	const maxSetbacks = 200 // A new leader, or a write among the keys that were skipped, makes a scan start over.
+	const maxSetbacks = 200                   // A new leader, or a write among the keys that were skipped, makes a scan start over.
+	const setbackPause = 5 * time.Millisecond // The range may be keeping its places for other scans, for up to half a second.
 	pageOpts, furthest := opts, ""
 	for setbacks := 0; setbacks < maxSetbacks; {
 		c, err := t.prepareOne(ctx, kv.Scan, prefix, nil, 0, pageOpts)
@@ -82,6 +84,7 @@ func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result
 		}
 		if reached.Key <= furthest {
 			setbacks++
+			time.Sleep(setbackPause)
 		}
 		furthest = max(furthest, reached.Key)
 	}

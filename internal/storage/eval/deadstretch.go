@@ -30,6 +30,9 @@ const (
 	keyOverhead      = 64
 	maxWrittenSize   = 2 * maxSkipped * keyOverhead
 	deadStretchLife  = 10 * time.Second // Every write looks at them all, so they do not stay for long.
+
+	// awaitScanFor is more than a round trip between regions. A scan that has not been sent again by then has probably timed out.
+	awaitScanFor = 500 * time.Millisecond
 )
 
 // note accounts for a change.
@@ -70,7 +73,7 @@ func (all *deadStretches) add(p keyspace.Position, from, end []byte, now time.Du
 	if i := all.index(p, from); i >= 0 {
 		*all = slices.Delete(*all, i, i+1)
 	} else if len(*all) == maxDeadStretches {
-		if i = slices.IndexFunc(*all, func(s deadStretch) bool { return !s.awaited }); i < 0 {
+		if i = slices.IndexFunc(*all, func(s deadStretch) bool { return !s.awaited || now-s.usedAt > awaitScanFor }); i < 0 {
 			return
 		}
 		*all = slices.Delete(*all, i, i+1)
@@ -82,10 +85,21 @@ func (all *deadStretches) dropUnused(now time.Duration) {
 	*all = slices.DeleteFunc(*all, func(s deadStretch) bool { return now-s.usedAt > deadStretchLife })
 }
 
+// notePassed is told of a scan that no stretch starts with. Its caller may be going on after the end of one instead.
+func (all deadStretches) notePassed(p keyspace.Position, start []byte) {
+	after, _ := bytes.CutSuffix(start, []byte{0})
+	for i := range all {
+		if all[i].position == p && bytes.Equal(all[i].end, after) {
+			all[i].awaited = false
+		}
+	}
+}
+
 // skipDead returns a key before which, from start on, no row is live.
 func (e *Evaluator) skipDead(p keyspace.Position, start []byte) ([]byte, error) {
 	i := e.deadStretches.index(p, start)
 	if i < 0 {
+		e.deadStretches.notePassed(p, start)
 		return start, nil
 	}
 	s := &e.deadStretches[i]

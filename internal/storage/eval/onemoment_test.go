@@ -85,9 +85,8 @@ func TestAWatchOfAMissingKeyFailsAtANewHomeWhoseClockIsBehind(t *testing.T) {
 	}
 }
 
-func TestManyScansPastExpiredKeysAllEnd(t *testing.T) {
-	r := newRig(t)
-	defer r.close()
+// scansPastExpiredKeys fills a tag with more expired keys than one scan steps over, and returns scans that must pass them.
+func scansPastExpiredKeys(r *rig) (scans []kv.Command) {
 	for first := 0; first < 3000; first += 100 {
 		var holds kv.Command
 		for i := range 100 {
@@ -98,10 +97,44 @@ func TestManyScansPastExpiredKeysAllEnd(t *testing.T) {
 	r.answer(command(put("{q}waiting", "order")))
 	r.wait(2 * time.Second)
 
-	var scans []kv.Command
 	for i := range 150 {
 		scans = append(scans, command(kv.Op{Kind: kv.Scan, Key: []byte("{q}"), After: fmt.Appendf(nil, "{q}a%d", i), Limit: 10}))
 	}
+	return scans
+}
+
+func TestAbandonedScansHoldUpNoOther(t *testing.T) {
+	for _, timedOut := range []bool{false, true} {
+		r := newRig(t)
+		defer r.close()
+		scans := scansPastExpiredKeys(r)
+		run := func(scan kv.Command) kv.Item { // All go in one batch, so that no sweep comes between them.
+			scan.Table = table
+			page, err := r.leader.Run(&scan, scan.Position(), false)
+			r.must(err)
+			return page.Items[0]
+		}
+		r.leader.Begin(r.now)
+		for _, scan := range scans[1:] {
+			if reached := run(scan); !timedOut {
+				scan.Ops[0].After = reached.Key
+				run(scan)
+			}
+		}
+		if timedOut {
+			r.wait(time.Second)
+			r.leader.Begin(r.now)
+		}
+		if run(scans[0]); !run(scans[0]).Found {
+			t.Errorf("a scan made no progress; the others had timed out: %t", timedOut)
+		}
+	}
+}
+
+func TestManyScansPastExpiredKeysAllEnd(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	scans := scansPastExpiredKeys(r)
 	var batch []kv.Command // One batch, so that no sweep comes between the rounds.
 	for range 6 {
 		batch = append(batch, scans...)
