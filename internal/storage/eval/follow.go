@@ -89,6 +89,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 			break
 		}
 		e.take(&s.effects)
+		e.boundSharedValues()
 		span.Applied = s.number
 		span.Through = max(span.Through, s.at)
 		e.stamp = true

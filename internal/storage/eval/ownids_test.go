@@ -101,7 +101,7 @@ func (p *copyPair) wait(d time.Duration) {
 }
 
 // ship sends the home's new entries, and then a backfill if one is wanted.
-func (p *copyPair) ship(backfill bool) {
+func (p *copyPair) ship(backfill bool) (records []eval.Retry) {
 	pull := eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, After: p.after, Limit: 1 << 20, Now: p.standby.now.Wall}
 	if backfill {
 		pull.Page = &wholeCopy
@@ -113,11 +113,13 @@ func (p *copyPair) ship(backfill bool) {
 	for reader := codec.NewReader(entries); reader.More(); {
 		var effects eval.Effects
 		p.home.must(effects.Parse(reader.Bytes()))
+		records = append(records, effects.Retries...)
 		p.shipped++
 		shipment := eval.AppendShipment(nil, p.shipped, effects.Meta.Clock, &effects)
 		p.standby.batch(eval.Control{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 1, Stream: 1}}.Command(wholeCopy, shipment))
 	}
 	p.standby.must(p.standby.store.Spill())
+	return records
 }
 
 func (p *copyPair) promote() {
@@ -281,5 +283,61 @@ func TestAStandbyKeepsALargeValueForAsLongAsTheRecordsThatShareIt(t *testing.T) 
 		if again := p.standby.batch(withOwnID("last", ifAbsent))[0]; !again.Duplicate || len(again.Items[0].Value) != 100<<10 {
 			t.Errorf("a standby whose slots were %v older answered the repeat with %v: %s", ahead, again.Code, again.Detail)
 		}
+	}
+}
+
+// A page of a backfill can have this many records, and comes after the pages that have their values.
+func TestAStandbyTakesAShipmentWhoseRecordsShareManyValues(t *testing.T) {
+	const orders, perBatch = 7000, 250
+	p := newCopyPair(t, 0)
+	var page eval.Effects
+	for first := 0; first < orders; first += perBatch {
+		var puts, repeats []kv.Command
+		for i := first; i < first+perBatch; i++ {
+			put := kv.Op{Kind: kv.Put, Key: fmt.Append(nil, i), Value: fmt.Appendf(nil, "%2000d", i), If: kv.Condition{Test: kv.IfAbsent}}
+			puts, repeats = append(puts, kv.Command{Ops: []kv.Op{put}}), append(repeats, withOwnID(fmt.Sprint(i), put))
+		}
+		p.home.pull(eval.Pull{Follower: standbyCopy, After: p.after, Copied: p.after}) // This frees the backlog.
+		p.home.batch(puts...)
+		p.ship(false)
+		p.home.batch(repeats...)
+		for _, retry := range p.ship(false) {
+			if retry.Lasting {
+				page.Retries = append(page.Retries, retry)
+			}
+		}
+	}
+	if len(page.Retries) != orders {
+		t.Fatalf("the home shipped %d records", len(page.Retries))
+	}
+	apply := eval.Control{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 1, Stream: 1}}.Command(wholeCopy, eval.AppendShipment(nil, p.shipped+1, p.after, &page))
+	var applied eval.Applied
+	for attempts := 0; !applied.Done; attempts++ {
+		if attempts == 10 {
+			t.Fatalf("the standby has not taken the shipment in %d attempts", attempts)
+		}
+		_, err := eval.ParseAnswer(p.standby.batch(apply)[0], &applied)
+		p.standby.must(err)
+	}
+}
+
+func TestAStandbyIsSentASharedValueAgainAfterAQuietTime(t *testing.T) {
+	const size = 9 << 10 // One copy is too little for a range to turn its slots for, and the standby's two are enough.
+	p := newCopyPair(t, 0)
+	p.home.write("{t}big", strings.Repeat("x", size))
+	ifAbsent := kv.Op{Kind: kv.Put, Key: []byte("{t}big"), If: kv.Condition{Test: kv.IfAbsent}}
+	p.home.batch(withOwnID("first", ifAbsent))
+	p.home.batch(withOwnID("second", ifAbsent))
+	p.ship(false)
+	for d := time.Duration(0); d < 2*retryWindow; d += time.Minute {
+		p.home.idle(time.Minute)
+		p.standby.idle(time.Minute)
+	}
+	p.home.batch(withOwnID("last", ifAbsent))
+	p.home.write("{t}big", "replaced")
+	p.ship(false)
+	p.promote()
+	if again := p.standby.batch(withOwnID("last", ifAbsent))[0]; !again.Duplicate || len(again.Items[0].Value) != size {
+		t.Errorf("the standby answered the repeat with %v: %s", again.Code, again.Detail)
 	}
 }
