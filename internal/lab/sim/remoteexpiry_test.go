@@ -32,5 +32,6 @@ func TestStoryARestoredStandbyDoesNotShowAKeyThatItHadShownExpired(t *testing.T)
 		awaitRead("session", true)
 		result := read("hold")
 		l.must(result.Code != kv.OK || !result.Items[0].Found, "the hold is back: %+v", result)
+		l.must(result.Code == kv.OK || result.Code == kv.Lagging, "the read got %v, for which a client holds up the range's other reads", result.Code)
 	})
 }

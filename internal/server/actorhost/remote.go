@@ -53,8 +53,8 @@ func (l *Host) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	if result.Clock < fresh.Through {
 		return kv.Failure(kv.NoQuorum, "the standby has lost writes that it had copied")
 	}
-	if l.mayHaveShownExpired(t, result.Items) {
-		return kv.Failure(kv.NoQuorum, "the standby has restarted since a key's ttl passed, and has yet to hear from the home whether it was renewed")
+	if l.mayHaveShownExpired(t, result.Items) { // A client would take NoQuorum for a failure of the whole range.
+		return kv.Failure(kv.Lagging, "the standby has restarted since a key's ttl passed, and has yet to hear from the home whether it was renewed")
 	}
 	result.Clock, result.Lag = max(result.Clock, fresh.Watermark), fresh.Lag
 	return result
