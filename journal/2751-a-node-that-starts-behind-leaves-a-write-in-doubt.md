@@ -1,7 +1,7 @@
 # A node that starts with its clock behind leaves a write in doubt
 
 - Bug: review-2751
-- Status: open
+- Status: fixed in [5561](5561-a-wrong-clock-is-corrected-before-the-first-write.md)
 - What happened: A node restarted with its clock a year behind. A Redis write that it took in its first second ended as unknown, with `request_id_too_old`. No data was lost, and no answer was wrong.
 - Test: `TestANodeWithoutTheCellTimeLeavesNoWriteInDoubtForItsDate`, in `internal/server/redis`
 - Found by a random generator: no

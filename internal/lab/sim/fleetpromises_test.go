@@ -329,6 +329,7 @@ func TestStoryAReplacedCopyServesNoReadsThoughItsCellHasNotHeard(t *testing.T) {
 		})
 		sc.wait(4 * time.Second)
 		sc.routes.mend(cut)
+		sc.shoppers.running = false // The backlog holds less than a backfill's time of their writes, so any number could fail.
 		sc.wait(4 * time.Second)
 		sc.serve(sc.read(true))
 	})

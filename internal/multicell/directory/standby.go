@@ -248,8 +248,9 @@ func (d *draft) nominate(s fleet.Span) (done bool) {
 const withdrawalSlack = 2 * time.Second
 
 // withdrawNomination frees a home from a nominee that has fallen behind. The copy is kept, and may be nominated again.
+// A new leader first gives both copies' cells the time to report.
 func (d *draft) withdrawNomination(s fleet.Span) {
-	if s.Incoming.Candidacy == fleet.Nominee && d.trailsStandby(s, withdrawalSlack) {
+	if s.Incoming.Candidacy == fleet.Nominee && d.age(s) >= withdrawalSlack && d.trailsStandby(s, withdrawalSlack) {
 		d.put(withCandidacy(s, fleet.Candidate), "withdrew the nomination of its next standby")
 	}
 }
