@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"time"
 	"sync/atomic"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
