@@ -2,7 +2,7 @@
 
 - Bug: core-9
 - Found by: a review of the fix in [5126](5126-slow-reads-were-no-sickness.md)
-- Test: `TestANodeWhoseReadsAreSlowIsSick`, unchanged but for its mark
+- Tests: `TestAConsistencyCheckReadsNoFileOnTheEventLoop`, and `TestANodeWhoseReadsAreSlowIsSick`, which could pass by chance before
 
 **How it showed.** With reads of 800 ms and a cache of 1 MiB, none of 30 calls of status said that the node was sick, and 27 called it suspect.
 

@@ -25,6 +25,7 @@ type scriptedNode struct {
 	writes int // How many the host has started.
 
 	hasStoreAside bool
+	checkEvery    time.Duration
 }
 
 func newScriptedNode(t *testing.T) *scriptedNode {
@@ -46,7 +47,7 @@ func (n *scriptedNode) startHost(shell multiraft.Shell, fs vfs.FS, log *raftlog.
 		Self: 1, Log: log, Store: rows, Shell: shell, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 		Checkpoints: checkpoint.Folder{FS: fs, Dir: "checkpoints"},
 		Stopwatch:   func() time.Duration { return n.now },
-		Silence:     150 * time.Millisecond, HasStoreAside: n.hasStoreAside,
+		Silence:     150 * time.Millisecond, HasStoreAside: n.hasStoreAside, ConsistencyCheckEvery: n.checkEvery,
 	}, celltime.Reading{Mono: n.now})
 	n.Halt(err)
 }
