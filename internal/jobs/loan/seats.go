@@ -159,7 +159,7 @@ func (m machine) describe(cellName string) adminapi.LoanMember {
 		d.State, d.Pool = adminapi.Returning, cell.PoolCheckout
 	case m.Leaving > 0:
 		d.State, d.Pool = adminapi.Lending, cell.PoolBatch
-	case !m.fit():
+	case !m.fit() || m.Draining:
 		d.State, d.Pool = adminapi.Lending, cell.PoolCheckout
 	default:
 		d.State, d.Pool = adminapi.Active, cell.PoolCheckout

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func TestALentNodeThatDrainsIsReturnedOnlyOnceItIsEmpty(t *testing.T) {
@@ -20,5 +22,20 @@ func TestALentNodeThatDrainsIsReturnedOnlyOnceItIsEmpty(t *testing.T) {
 	drained.Tasks, site.clearAt[drained.Name] = 0, time.Hour
 	if r.Pass(2 * time.Second); len(r.lent()) != 1 || slices.Contains(r.lent(), drained.Name) {
 		t.Errorf("once %s is empty, the loan has %v", drained.Name, r.lent())
+	}
+}
+
+func TestALoanIsNotActiveOnADrainedNode(t *testing.T) {
+	r := newRig(t)
+	r.addCell("a", 1)
+	r.tell(t, "create", []string{"sale", "1", "1h"})
+	r.Pass(20 * time.Second)
+	for _, want := range []string{"lending", "active"} {
+		draining := want == "lending"
+		r.sites["a"].node(r.lent()[0]).Draining = draining
+		r.Pass(20 * time.Second)
+		if loans, err := call[[]adminapi.Loan](r, MethodList, nil); err != nil || string(loans[0].State) != want {
+			t.Errorf("draining=%v: the loan should be %s: %+v, %v", draining, want, loans, err)
+		}
 	}
 }
