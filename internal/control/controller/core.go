@@ -149,6 +149,7 @@ func (c *Core) view(now time.Time) placement.View {
 		resting := c.m.Ledger.Maintenance.Covers(n, c.date(now))
 		node := placement.Node{Node: n, Health: c.health.of(now, n.ID), Resting: resting}
 		if r := c.reports[n.ID]; r != nil && node.Health.Live() {
+			node.Maintained = resting && !r.Leaving && !r.StatusReport.Unfit
 			node.Resting = resting || r.Leaving || r.StatusReport.Unfit
 			node.DiskFull = r.StatusReport.DiskFull
 			node.Room = r.StatusReport.Use.Room()

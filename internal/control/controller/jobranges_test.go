@@ -136,13 +136,18 @@ func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 }
 
 func TestRangesOfJobsJoinAMetadataVoterThatIsUnderMaintenance(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
-		return
-	}
 	w, absent := worldWithStrayJobs(t)
 	request := adminapi.MaintenanceRequest{Domain: w.node(absent).Domain, For: time.Hour}
 	w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Maintain(w.now, request) }))
 	w.restart(w.node(absent))
 	w.run(10 * time.Minute)
+	w.checkJobsAreWithTheMetadata()
+}
+
+func TestANewRangeOfJobsHasTheMetadataVotersWhileOneIsDown(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
+		return
+	}
+	w, _ := worldWithStrayJobs(t)
 	w.checkJobsAreWithTheMetadata()
 }

@@ -98,7 +98,7 @@ func (r *round) colocate(rng *Range) bool {
 	}
 	var choice best[[]cell.NodeID]
 	for _, id := range without(wanted, voters...) {
-		if n := r.node(id); !n.available() || !n.fits(rng, 1) || !r.reaches(rng, n) {
+		if n := r.node(id); !n.availableForJobs() || !n.fits(rng, 1) || !r.reaches(rng, n) {
 			continue
 		}
 		for _, other := range without(voters, wanted...) {
@@ -113,6 +113,13 @@ func (r *round) colocate(rng *Range) bool {
 		r.startMove(rng, choice.value)
 	}
 	return choice.found
+}
+
+// availableForJobs is available, but for maintenance. That is no reason to keep the jobs off a node that has the metadata range.
+func (n *Node) availableForJobs() bool {
+	awake := *n
+	awake.Resting = n.Resting && !n.Maintained
+	return awake.available()
 }
 
 // awaitsMetadata reports whether a range of jobs should stay on a node that is being drained, because the metadata range

@@ -41,9 +41,10 @@ func (h Health) Live() bool { return h >= Recovering }
 // A Node is a member and its condition.
 type Node struct {
 	cell.Node
-	Health   Health
-	Resting  bool // About to stop, unfit to lead, or under maintenance.
-	DiskFull bool
+	Health     Health
+	Resting    bool // About to stop, unfit to lead, or under maintenance.
+	Maintained bool // Resting only because it is under maintenance.
+	DiskFull   bool
 
 	// Room is how many more bytes its disk can take before it is nearly full, or zero if that is not known.
 	Room uint64
