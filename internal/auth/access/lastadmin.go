@@ -49,6 +49,14 @@ func (k Keyring) hasSuccessor(suspended Record) bool {
 	})
 }
 
+// RevivedBy returns the suspended tokens that some revocations would make valid again.
+func (k Keyring) RevivedBy(revocations Keyring) []Record {
+	after := k.Merge(revocations)
+	return slices.DeleteFunc(after.Admins().Tokens, func(r Record) bool {
+		return r.Revoked || r.Suspended.IsZero() || !k.hasSuccessor(r) || after.hasSuccessor(r)
+	})
+}
+
 // A Succession is what a revocation would do to the tokens of admins. Those that stay are valid. Those that leave are valid or suspended.
 type Succession struct {
 	Leaving, Staying []Record

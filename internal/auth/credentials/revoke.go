@@ -99,7 +99,7 @@ func (w *Manager) checkLasting() error {
 }
 
 // revokeHere revokes the tokens of a name in this node's keyring, unless the fleet could then be left with no admin. It
-// returns their records, oldest first.
+// returns their records, oldest first, after those of any suspended tokens that end with them.
 func (w *Manager) revokeHere(ctx context.Context, name tokenName) (access.Keyring, error) {
 	var shared access.Keyring // The records of admins that every node is known to have.
 	for round := range maxRounds {
@@ -186,6 +186,10 @@ func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bo
 	}
 	if revoked.Empty() {
 		return revoked, admins, w.unknownToken(name, nil)
+	}
+	for _, r := range ring.RevivedBy(revoked) { // The admin that stays is too brief to succeed it, but succeeds its successor.
+		r.Revoked = true
+		revoked.Tokens = slices.Insert(revoked.Tokens, 0, r)
 	}
 	w.ring.merge(revoked)
 	return revoked, admins, nil

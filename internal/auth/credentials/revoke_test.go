@@ -223,6 +223,21 @@ func TestOneOfTwoAdminsWhoRevokeEachOtherAcrossACutStaysUntilThereIsAnother(t *t
 	}
 }
 
+func TestARotationToABriefAdminBringsNoSuspendedTokenBack(t *testing.T) {
+	peers := startPeers(t, 2)
+	p, dead := peers[0], peers[1]
+	p.create("own", "admin", 2*time.Hour)
+	leaked := p.create("leaked", "admin", 0)
+	dead.cutOff.Store(true)
+	p.wantRevoke("leaked", codeUnconfirmed)
+	dead.heal()
+	p.cfg.Now = func() time.Time { return time.Now().Add(90 * time.Minute) }
+	brief := p.create("brief", "admin", time.Hour)
+	if p.wantRevoke("own", "ok"); p.accepts(leaked) || dead.accepts(leaked) || !p.accepts(brief) {
+		t.Errorf("the tokens are %+v", p.byAge())
+	}
+}
+
 func TestAnAdminThatIsAboutToExpireIsNoSuccessor(t *testing.T) {
 	p := startPeers(t, 1)[0]
 	p.create("lasting", "admin", 0)
