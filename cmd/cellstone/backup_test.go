@@ -215,16 +215,20 @@ func TestBackupsGoBetweenACellAndAFleet(t *testing.T) {
 	creating.end(syscall.Signal(0)).exits(0)
 	stop()
 	fleet.ok("dev", "up", "--detach")
-	fleet.subtest("a span that moves fails a backup cleanly", shell.moveUnderABackup)
+	acrossDrain := t.TempDir()
+	fleet.must(fleet.backUpAround(acrossDrain, func() { fleet.ok("cell", "drain", "east-1") }))
 	for _, action := range []string{"backup create", "backup restore", "backup restored"} {
 		fleet.eventually("the event log has "+action, func() bool { return strings.Contains(fleet.ok("events").stdout, `"`+action+`"`) })
 	}
 	fleet.ok("dev", "down")
 
-	cell = smallFleet(t)
-	cell.ok("backup", "restore", ofFleet).says("table orders keeps only the replicas")
-	cell.expectRestored(sequences)
-	cell.ok("get", "--table=carts", "cart-1").has(`{"value": "a lamp"}`)
+	for _, dir := range []string{ofFleet, acrossDrain} {
+		cell = smallFleet(t)
+		cell.ok("backup", "restore", dir).says("table orders keeps only the replicas")
+		cell.expectRestored(sequences)
+		cell.ok("get", "--table=carts", "cart-1").has(`{"value": "a lamp"}`)
+		cell.ok("dev", "down", "--destroy")
+	}
 }
 
 func (sh shell) refuseWeakToken(dir string) {
@@ -263,15 +267,6 @@ func (sh shell) restoreTwice(dir string) {
 	sh.expectRestored(nil)
 	sh.eventually("a standby has the keys", func() bool { return sh.run("get", "--table=carts", "cart-1", "--remote").exit == 0 })
 	sh.run("backup", "restore", dir).fails(3, "table_not_empty")
-}
-
-func (sh shell) moveUnderABackup() {
-	dir := sh.t.TempDir()
-	err := sh.backUpAround(dir, func() { sh.ok("cell", "drain", "east-1") })
-	left, _ := os.ReadDir(dir)
-	if codeOf(err) != backup.CodeCutLost || len(left) > 0 {
-		sh.t.Errorf("got %v, and the folder has %v", err, left)
-	}
 }
 
 func TestOfTwoRestoresThatFoundTheFleetEmptyOnlyOneGoesAhead(t *testing.T) {

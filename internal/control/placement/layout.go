@@ -103,6 +103,25 @@ func (v View) canStart(replicas int) bool {
 	return v.Fits(replicas, (*Node).usable) && v.room(replicas, (*Node).available) > replicas/2
 }
 
+// ReplicaLimit returns the most replicas of a range that a cell can place, if it has enough checkout nodes for a table with
+// more, but they share domains or are drained. Otherwise it returns zero. A cell is never too small for a table that it
+// holds already, so a drain that cannot finish drives no span away.
+func ReplicaLimit(m *cell.Map) int {
+	var v View
+	for _, n := range m.Nodes {
+		if n.Pool == cell.PoolCheckout {
+			v.Nodes = append(v.Nodes, Node{Node: n})
+		}
+	}
+	for _, replicas := range []int{3, 5} {
+		held := slices.ContainsFunc(m.Tables, func(t cell.Table) bool { return t.Replicas >= replicas })
+		if !held && len(v.Nodes) >= replicas && !v.Fits(replicas, (*Node).Stores) {
+			return replicas - 1
+		}
+	}
+	return 0
+}
+
 // newLayoutBoard returns a board on which a range that the available nodes cannot hold gets absent ones too. It is then
 // like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/5360.
 func newLayoutBoard(v View, replicas int) *board {

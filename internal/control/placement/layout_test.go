@@ -173,3 +173,26 @@ func TestANewRangeHasAMinorityOnAbsentNodesOnlyIfItMust(t *testing.T) {
 		}
 	})
 }
+
+func TestTheReplicaLimitGoesByDomainsAndDrains(t *testing.T) {
+	for _, c := range []struct {
+		domains             string // A letter for each node.
+		drained, held, want int
+	}{
+		{domains: "abc"},
+		{domains: "aabbc"},
+		{domains: "aaabc", held: 3, want: 4},
+		{domains: "aabb", want: 2},
+		{domains: "aabbc", drained: 1, held: 3, want: 4},
+		{domains: "aabbc", drained: 1, held: 5},
+	} {
+		m := &cell.Map{}
+		m.Tables = []cell.Table{{Replicas: c.held}}
+		for i, domain := range c.domains {
+			m.Nodes = append(m.Nodes, cell.Node{Domain: string(domain), Pool: cell.PoolCheckout, Draining: i < c.drained})
+		}
+		if got := placement.ReplicaLimit(m); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}

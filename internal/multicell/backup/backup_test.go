@@ -7,10 +7,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -145,4 +148,24 @@ func TestEachCellIsHeldToTheRateAndACrowdedOneToLess(t *testing.T) {
 	if want := []time.Duration{time.Second, 2 * time.Second, 8 * time.Second, time.Second / 64}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+func TestABackupNeedsNoRightToListTheFolderAbove(t *testing.T) {
+	above := t.TempDir()
+	must(t, os.Chmod(above, 0o300))
+	defer os.Chmod(above, 0o700)
+
+	created := make(chan error)
+	go func() {
+		runtime.LockOSThread()       // For good, so that the thread ends with this goroutine.
+		var none [2]unix.CapUserData // Without its capabilities, root is bound by modes too.
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
+		if err == nil {
+			_, err = Create(t.Context(), &growingFleet{tables: []string{"t"}}, filepath.Join(above, "shop"), quiet)
+		}
+		created <- err
+	}()
+	must(t, <-created)
+	_, err := Verify(t.Context(), filepath.Join(above, "shop"), quiet)
+	must(t, err)
 }

@@ -57,25 +57,39 @@ func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 		return nil, err
 	}
 	defer c.release(ctx)
-	for {
+	for first := layout; ; { // Each round needs a new table or another move.
 		c.parts = layout.Parts
-		if err := c.take(ctx); err != nil {
-			return nil, err
+		if err = c.take(ctx); err == nil {
+			m.Cut, m.Tables = c.at, layout.Tables
+			r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
+			m.Files, err = r.readAll(ctx)
 		}
-		m.Cut, m.Tables = c.at, layout.Tables
-		r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
-		m.Files, err = r.readAll(ctx)
-		if !errors.Is(err, errNewTable) {
+		if !errors.Is(err, errNewTable) && !hasCode(err, CodeCutLost) {
 			return m, err
 		}
-		// Nothing has been read yet.
-		o.Notice("A table has just been created, so the backup is taking a later cut.")
-		layout, err = call(ctx, f, MethodLayout, nil)
-		if err != nil {
+		later, failure := call(ctx, f, MethodLayout, nil)
+		switch {
+		case failure != nil:
+			return nil, failure
+		case later.changedSince(first.Parts, Part.lostWritesSince):
+			return nil, errWritesLost
+		case errors.Is(err, errNewTable):
+			o.Notice("A table has just been created, so the backup is taking a later cut.")
+		case later.changedSince(layout.Parts, Part.movedSince):
+			o.Notice("A span has moved before it was read, so the backup is starting again with a later cut.")
+		default:
 			return nil, err
 		}
+		if err := emptyRows(dir, len(layout.Parts)); err != nil {
+			return nil, err
+		}
+		layout = later
 	}
 }
+
+// errWritesLost ends a backup whose next cut could lack writes that were acknowledged before it began.
+var errWritesLost = adminapi.Errorf(adminapi.Refused, CodeCutLost, "a span has been failed over or adopted since the backup began, which may have dropped writes").
+	Advise("Run the backup again, to copy the fleet as it is now.")
 
 // A reader copies the rows of a cut into files, one for each part.
 type reader struct {

@@ -92,7 +92,7 @@ func refusal(p Part, verdict eval.Verdict) error {
 
 func errCutLost(p Part) error {
 	return adminapi.Errorf(adminapi.Refused, CodeCutLost, "the cut is gone from %v: the span has moved, or was out of reach for %v", p, eval.CutLife).
-		Advise("Run the backup again, once no span is moving.")
+		Advise("Run the backup again.")
 }
 
 // keep renews the cut where it is still needed, until ctx ends or that fails.

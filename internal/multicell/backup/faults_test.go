@@ -365,3 +365,36 @@ func TestARestoreFindsAKeyThatComesAfterManyDeletedOnes(t *testing.T) {
 		t.Errorf("a restore into a table that has a key got %v", err)
 	}
 }
+
+// A movingFleet has one span, which gets a new epoch at each of the first reads, and so loses the cut.
+type movingFleet struct {
+	growingFleet
+	moves, epoch fleet.Epoch
+	dropsWrites  bool
+}
+
+func (f *movingFleet) Call(ctx context.Context, method string, request, reply any) error {
+	err := f.growingFleet.Call(ctx, method, request, reply)
+	if req, _ := request.(StepRequest); req.Step.Verb == eval.Read && f.epoch < f.moves {
+		f.epoch++
+		reply.(*StepReply).Verdict = eval.Missed
+	} else if layout, ok := reply.(*Layout); ok {
+		layout.Parts[0].Epoch = f.epoch
+		if f.dropsWrites {
+			layout.Parts[0].LossEpoch = f.epoch
+		}
+	}
+	return err
+}
+
+func TestABackupOutlastsMovesButNotALossOfWrites(t *testing.T) {
+	dir := t.TempDir()
+	_, err := Create(t.Context(), &movingFleet{growingFleet: growingFleet{tables: []string{"t"}}, moves: 1, dropsWrites: true}, dir, quiet)
+	if !hasCode(err, CodeCutLost) {
+		t.Errorf("across a failover, the backup gave %v", err)
+	}
+	_, err = Create(t.Context(), &movingFleet{growingFleet: growingFleet{tables: []string{"t"}}, moves: 30}, dir, quiet)
+	must(t, err) // So the first has left the folder empty, too.
+	_, err = Verify(t.Context(), dir, quiet)
+	must(t, err)
+}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -44,7 +45,7 @@ type Layout struct {
 	Parts     []Part               `json:"parts"`               // They cover each table, in order.
 	Restoring string               `json:"restoring,omitempty"` // The backup whose restore has begun, and not ended.
 
-	// LastRestored is when a restore last ended, or zero. It and Restoring are read before the other fields.
+	// LastRestored rises whenever a restore ends, from zero. It and Restoring are read before the other fields.
 	LastRestored kv.Version `json:"last_restored,omitempty"`
 }
 
@@ -53,6 +54,9 @@ type Part struct {
 	Table  string          `json:"table"`
 	Cell   string          `json:"cell"`
 	Bounds keyspace.Bounds `json:"bounds"`
+
+	Epoch     fleet.Epoch `json:"epoch,omitempty"`
+	LossEpoch fleet.Epoch `json:"loss_epoch,omitempty"` // See fleet.Span.LossEpoch.
 
 	StandbyFailed bool `json:"standby_failed,omitempty"`  // Its standby is in a cell that has been failed over.
 	NoStandbyCell bool `json:"no_standby_cell,omitempty"` // It has no standby, and no cell may hold one.
@@ -67,6 +71,9 @@ func (p Part) String() string {
 func (p Part) sameCopy(other Part) bool {
 	return p.Cell == other.Cell && p.Bounds.Table == other.Bounds.Table
 }
+
+func (p Part) movedSince(was Part) bool      { return p.Epoch != was.Epoch }
+func (p Part) lostWritesSince(was Part) bool { return p.LossEpoch != was.LossEpoch }
 
 // A StepRequest takes a step to a range in some cell.
 type StepRequest struct {
@@ -199,4 +206,17 @@ func (l *Layout) partAt(table string, at keyspace.Position) (Part, bool) {
 		}
 	}
 	return Part{}, false
+}
+
+// changedSince reports whether any position of some earlier parts has changed in a given way.
+func (l *Layout) changedSince(parts []Part, changed func(now, was Part) bool) bool {
+	for _, was := range parts {
+		for _, now := range l.Parts {
+			overlaps := now.Table == was.Table && now.Bounds.First <= was.Bounds.Last && was.Bounds.First <= now.Bounds.Last
+			if overlaps && changed(now, was) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -85,15 +85,7 @@ func (r *Restore) loadAll(ctx context.Context) error {
 
 // hasHomes reports whether all the positions of some parts are still served by the same copies.
 func (l *Layout) hasHomes(parts []Part) bool {
-	for _, was := range parts {
-		for _, now := range l.Parts {
-			overlaps := now.Table == was.Table && now.Bounds.First <= was.Bounds.Last && was.Bounds.First <= now.Bounds.Last
-			if overlaps && !now.sameCopy(was) {
-				return false
-			}
-		}
-	}
-	return true
+	return !l.changedSince(parts, func(now, was Part) bool { return !now.sameCopy(was) })
 }
 
 func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -61,7 +63,38 @@ func makeFolder(dir string) error {
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
 		return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", dir).Advise("Give each backup a folder of its own.")
 	}
+	if err := syncName(dir); err != nil {
+		return err
+	}
 	return os.Mkdir(filepath.Join(dir, rowsFolder), 0o700)
+}
+
+// syncName makes the path to a folder durable. If a folder above cannot be synced, as when it may be entered but not
+// listed, the whole file system is.
+func syncName(dir string) error {
+	path, err := filepath.Abs(dir)
+	for err == nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		err = syncPath(path)
+	}
+	if err == nil {
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(folder.Fd()))), folder.Close())
+}
+
+// emptyRows removes the files of a cut that was lost, and keeps the claim to the folder.
+func emptyRows(dir string, files int) error {
+	for i := range files {
+		if err := os.RemoveAll(filepath.Join(dir, fileName(i))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *Manifest) save(dir string) error {
@@ -74,7 +107,7 @@ func (m *Manifest) save(dir string) error {
 	if err := errors.Join(syncPath(draft), syncPath(filepath.Dir(draft))); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, path), syncPath(dir), syncPath(filepath.Join(dir, "..")))
+	return errors.Join(os.Rename(draft, path), syncPath(dir))
 }
 
 func syncPath(path string) error {

@@ -43,6 +43,8 @@ type modelCell struct {
 	flowed   map[fleet.StreamID]time.Duration
 	broken   map[fleet.StreamID]bool
 	progress map[keyspace.TableID]time.Duration // Of backfills.
+
+	replicaLimit int
 }
 
 // addCell starts a cell whose name is its region, a dash and anything. One of the
@@ -199,6 +201,7 @@ func (c *modelCell) methods() actor.Methods {
 
 func (c *modelCell) report() fleet.Report {
 	r := fleet.Report{RenewRequest: fleet.RenewRequest{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes, Run: c.run}
+	r.ReplicaLimit = c.replicaLimit
 	r.Uptime = c.w.now // Its disks are never put back.
 	for _, s := range c.known.Spans {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {

@@ -60,7 +60,8 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	case (len(homes) == 0 || unwritable) && len(d.witnesses()) < len(d.Map.Members()):
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell may hold table %s yet, and one is still joining", table.Name)
 	case len(homes) == 0:
-		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
+		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name).
+			Advise("Drained nodes do not count, nor do more than %d in one domain.", table.Replicas/2)
 	case unwritable:
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell may hold a standby of table %s, so its lag limit would refuse every write", table.Name).
 			Advise("Add a cell with %d checkout nodes in the table's regions, or run `cellstone table create %s` with more regions or no lag limit.", table.Replicas, table.Name)

@@ -3,6 +3,7 @@ package spanmanager
 import (
 	"time"
 
+	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -60,6 +61,7 @@ func (e *Manager) report(t *actor.Task, renewRequest fleet.RenewRequest) fleet.R
 	report.Slow = e.leases.slowGrantors(t.LeaseNow())
 	report.RoundTrip = e.leases.slow[fleet.DirectoryCell].took
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
+	report.ReplicaLimit = placement.ReplicaLimit(e.config.Cell.CellMap())
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}
 		if d := e.duties[s.ID]; d.isFor(s) {

@@ -7,15 +7,20 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/backup"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // These rows name the backup that is being restored, and the last one that was. They share a tag, so one transaction can
-// check and change both.
+// check and change both. Only a cell that stands alone writes them: a fleet has fleet.Restores in its map.
 var (
 	restoringKey = []byte("{restore}backup")
 	restoredKey  = []byte("{restore}last")
 )
+
+// maxBackupID keeps a manifest from swelling the fleet's map.
+const maxBackupID = 64
 
 func (d *Server) onRestoreRows(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
 	keeper := fleet.DirectoryCell
@@ -28,6 +33,13 @@ func (d *Server) onRestoreRows(ctx context.Context, ops ...kv.Op) (kv.Result, er
 
 // readRestores returns the claim that is in force. If there is none, it names no backup.
 func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) {
+	if !d.alone() {
+		restores, err := direct[fleet.Restores](ctx, d, actor.Timeout, directory.MethodRestores, nil)
+		// While the map has no record, the directory may have a row from before an upgrade.
+		if err != nil || restores != (fleet.Restores{}) {
+			return claimOf(restores), err
+		}
+	}
 	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey})
 	if err != nil {
 		return held, err
@@ -39,9 +51,29 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 	return held, nil
 }
 
+func claimOf(r fleet.Restores) backup.Claim {
+	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended)}
+}
+
 func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none adminapi.None, _ error) {
-	if req.Backup == "" {
-		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
+	if req.Backup == "" || len(req.Backup) > maxBackupID {
+		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup's ID has 1 to %d bytes", maxBackupID)
+	}
+	switch held, err := d.tryClaim(ctx, req); {
+	case err != nil || held == req:
+		return none, err
+	case held.Backup != "" && held.Backup != req.Backup:
+		return none, backup.ErrRestoring(held.Backup)
+	}
+	return none, backup.ErrOvertaken
+}
+
+// tryClaim returns the claim that is in force afterwards.
+func (d *Server) tryClaim(ctx context.Context, req backup.Claim) (backup.Claim, error) {
+	if !d.alone() {
+		wanted := fleet.Restores{Backup: req.Backup, Ended: uint64(req.LastRestored)}
+		held, err := direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodBeginRestore, wanted)
+		return claimOf(held), err
 	}
 	unchanged := kv.Condition{Test: kv.IfAbsent}
 	if req.LastRestored != 0 {
@@ -51,19 +83,17 @@ func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none admin
 		kv.Op{Kind: kv.Check, Key: restoredKey, If: unchanged},
 		kv.Op{Kind: kv.Put, Key: restoringKey, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
 	if err != nil || result.Code == kv.OK {
-		return none, err
+		return req, err
 	}
-	switch held, err := d.readRestores(ctx); {
-	case err != nil || held == req:
-		return none, err
-	case held.Backup != "" && held.Backup != req.Backup:
-		return none, backup.ErrRestoring(held.Backup)
-	}
-	return none, backup.ErrOvertaken
+	return d.readRestores(ctx)
 }
 
 // endRestore changes nothing if the claim has ended already, so it can be repeated.
 func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
+	if !d.alone() {
+		_, err = direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodEndRestore, req.Backup)
+		return none, err
+	}
 	_, err = d.onRestoreRows(ctx,
 		kv.Op{Kind: kv.Delete, Key: restoringKey, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}},
 		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})

@@ -20,9 +20,6 @@ var scripts = []script{
 	// Jobs.
 
 	// False reports and other broken promises.
-	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
-	{command: "tools-4-restore-after-directory-replaced.py", bug: knownbug.Bug{ID: "tools-4", Symptom: verdict, Soak: true}},
-	{command: "tools-3-restore-policy-does-not-fit.py", bug: knownbug.Bug{ID: "tools-3", Symptom: verdict, Soak: true}},
 	{command: "shop-5-one-name-in-two-cells.py", bug: knownbug.Bug{ID: "shop-5", Symptom: verdict, Soak: true}},
 	{command: "shop-8-status-advises-giving-up-a-healthy-cell.py", bug: knownbug.Bug{ID: "shop-8", Symptom: verdict}},
 	{command: "public-6-stopped-node-is-called-stuck.sh", bug: knownbug.Bug{ID: "public-6", Symptom: verdict, ByChance: true}},

@@ -1,0 +1,65 @@
+package directory
+
+import (
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// These methods keep the record of the backup that is being restored. Each answers with the fleet.Restores then in force.
+const (
+	MethodRestores     = "restores"      // It takes nothing.
+	MethodBeginRestore = "begin-restore" // It takes a fleet.Restores, and does nothing unless so many have ended and none is under way.
+	MethodEndRestore   = "end-restore"   // It takes a backup's ID, and does nothing unless that one is under way.
+)
+
+// RestoreTimeout is how long the last two may take.
+const RestoreTimeout = actor.Timeout + witnessPatience
+
+// restores does not let a new or restored directory deny a restore before the cells have had their say.
+func (d *draft) restores(struct{}) (fleet.Restores, error) {
+	if len(d.Map.Cells) == 0 || !d.informed() {
+		return fleet.Restores{}, errUninformed
+	}
+	return d.Map.Restores, nil
+}
+
+func (d *draft) beginRestore(req fleet.Restores) (fleet.Restores, error) {
+	held, err := d.restores(struct{}{})
+	if err != nil || held.Backup != "" || held.Ended != req.Ended {
+		return held, err
+	}
+	if err := d.checkHeard(""); err != nil {
+		return held, err
+	}
+	d.Map.Restores = fleet.Restores{Ended: held.Ended, Backup: req.Backup, Era: d.Map.Era}
+	d.tell("the restore of backup "+req.Backup+" has begun", fleet.Span{})
+	return d.Map.Restores, nil
+}
+
+func (d *draft) endRestore(backup string) (fleet.Restores, error) {
+	held, err := d.restores(struct{}{})
+	if err != nil {
+		return held, err
+	}
+	if backup == "" || held.Backup != backup {
+		return held, d.checkHeard("") // A cell that is unheard may know that it is still under way.
+	}
+	d.Map.Restores = fleet.Restores{Ended: held.Ended + 1}
+	d.tell("the restore of backup "+backup+" has ended", fleet.Span{})
+	return d.Map.Restores, nil
+}
+
+// lastingDecision is a decision that is answered only once a cell has stored it too, so that a new directory learns of it.
+func lastingDecision[Request, Reply any](d *Directory, rule func(*draft, Request) (Reply, error)) actor.Method {
+	return actor.Typed(func(t *actor.Task, req Request) (Reply, error) {
+		reply, err := decide(t, d, rule, req)
+		if err != nil {
+			return reply, err
+		}
+		if _, stored := d.storeAtWitnesses(t, 1); !stored {
+			return reply, adminapi.Errorf(adminapi.Unknown, CodeNoWitness, "the directory has stored the change, but no cell has yet")
+		}
+		return reply, nil
+	})
+}
