@@ -12,17 +12,20 @@ import (
 	"testing"
 )
 
-// TestACellByHand does what an operator does on real machines.
-func TestACellByHand(t *testing.T) {
-	t.Parallel()
-	// A local fleet that is down lends its ports, which nobody else will take.
-	lender := newFleet(t, "--nodes=3", "--batch=0")
+// lendAddrs returns the addresses of a local fleet that is down, which nobody else will take.
+func lendAddrs(t *testing.T, n int) (addrs []string) {
+	lender := newFleet(t, "--nodes=3", fmt.Sprint("--batch=", n-3))
 	lender.ok("dev", "down")
-	var addrs []string
 	for _, node := range lender.ok("dev", "list").list("nodes") {
 		addrs = append(addrs, node["addr"].(string))
 	}
+	return addrs
+}
 
+// TestACellByHand does what an operator does on real machines.
+func TestACellByHand(t *testing.T) {
+	t.Parallel()
+	addrs := lendAddrs(t, 3)
 	config := filepath.Join(t.TempDir(), "node.yaml")
 	settings := fmt.Sprintf("cell: west-2\nregion: west\ndomain: overridden\ninsecure: true\ntoken: secret\nnode-secret: other\njoin: [%s]", strings.Join(addrs, ", "))
 	if err := os.WriteFile(config, []byte(settings), 0o600); err != nil {
@@ -45,6 +48,30 @@ func TestACellByHand(t *testing.T) {
 	nodes[0].end(syscall.SIGTERM).exits(0)
 	sh.ok("get", "k").has(`{"value": "v"}`)
 	sh.run("node", "run").fails(2, "bad_config")
+}
+
+func TestANewCellSaysWhatKeepsItOutOfItsFleet(t *testing.T) {
+	t.Parallel()
+	addrs := lendAddrs(t, 9)
+	directory, first, namesake := addrs[:3], addrs[3:6], addrs[6:]
+	start := func(cell string, members []string) shell {
+		for i, addr := range members {
+			newShell(t).start("node", "run", "--insecure", "--token=secret", "--node-secret=other", "--cell", cell, "--name", fmt.Sprint("n", i),
+				"--domain", fmt.Sprint("hall-", i), "--listen", addr, "--data-dir", t.TempDir(),
+				"--join", strings.Join(members, ","), "--directory", strings.Join(directory, ","))
+		}
+		return newShell(t).withEnv("CELLSTONE_ADDR="+members[0], "CELLSTONE_TOKEN=secret")
+	}
+	early := start("west-1", first)
+	early.ok("cell", "init").has(`{"cell": "west-1", "nodes": 3}`).says(`"waits_for":"west-1 has yet to join its fleet`)
+	start("directory", directory).ok("cell", "init")
+	early.ok("table", "create", "default")
+	early.ok("put", "k", "v")
+	early.ok("cell", "init").has(`{"waits_for": null}`)
+
+	late := start("west-1", namesake)
+	late.start("cell", "init").awaitOutput("another cell named west-1, which is running")
+	late.ok("status").says("with another --cell")
 }
 
 func TestReplacingANode(t *testing.T) {

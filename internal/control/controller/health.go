@@ -34,6 +34,8 @@ type pulse struct {
 	boot     cell.Boot
 	restarts restarts
 	stuck    string
+	stuckAt  time.Time // When it last said so.
+	stopped  bool      // It was told to stop, and stuck says what its operator must do.
 	sick     bool
 
 	accusers map[cell.NodeID]time.Time // The peers that cannot hear it.
@@ -113,7 +115,7 @@ func (h *health) informed(now time.Time) bool {
 func (h *health) observe(now time.Time, r *Report, period time.Duration) (news bool) {
 	p := h.pulses[r.Node]
 	if p.stuck = r.Stuck; r.Stuck != "" {
-		p.faltered = now
+		p.faltered, p.stuckAt = now, now
 		return false
 	}
 	restarted := p.boot != 0 && p.boot != r.Boot

@@ -350,7 +350,9 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 		s.problems.note(codeRestarting, 0, self,
 			"%s keeps restarting, and its log says why; after %v of that, the cell rebuilds its replicas elsewhere", n.Name, s.policy.DeadAfter)
 	}
-	if pulse.stuck != "" {
+	if pulse.stopped {
+		s.problems.note(codeNodeStuck, 0, self, "%s has been told to stop: %s", n.Name, pulse.stuck)
+	} else if pulse.stuck != "" && s.now.Sub(pulse.stuckAt) <= freshFor(s.policy) {
 		s.problems.note(codeNodeStuck, 0, self, "%s is running, but stuck: %s", n.Name, pulse.stuck)
 	}
 	switch silence := s.now.Sub(pulse.heard); {

@@ -110,6 +110,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		reply.Next = c.nextReport(now, r.Node, period)
 	}
 	news = c.health.observe(now, &r, period)
+	c.health.pulses[r.Node].stopped = reply.Stop != ""
 	if r.Stuck != "" {
 		return reply, news
 	}

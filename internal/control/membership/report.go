@@ -64,6 +64,9 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 		return 0, errNoController
 	}
 	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
+	if err := ctx.Err(); err != nil {
+		return 0, err // The node is stopping, so a report that was cut short does not show that it is stuck.
+	}
 	sent := time.Now()
 	reply, err := r.deliver(ctx, to, report)
 	if r.finder.called(to, err == nil); err != nil {

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -33,9 +34,11 @@ type Config struct {
 // A Reader gives each line once. It is not safe for concurrent use.
 type Reader struct {
 	config Config
-	feeds  map[string]*feed
+	feeds  map[feedKey]*feed
 	calls  chan struct{}
 }
+
+type feedKey struct{ cell, node string }
 
 // A feed is one node's lines.
 type feed struct {
@@ -53,41 +56,43 @@ type answer struct {
 
 // NewReader returns a Reader that covers no node yet.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config, feeds: map[string]*feed{}, calls: make(chan struct{}, maxCalls)}
+	return &Reader{config: config, feeds: map[feedKey]*feed{}, calls: make(chan struct{}, maxCalls)}
 }
 
-// NodesOf returns the nodes that may hold a job's output. One that the fleet does
-// not list has only a name.
+// NodesOf returns the nodes that may hold a job's output, named as by adminapi.Status.NodesNamed.
 func NodesOf(job adminapi.JobStatus, fleet adminapi.Status) []adminapi.NodeStatus {
 	hasRun := func(t adminapi.TaskStatus) bool { return t.Runs > 0 }
-	if len(job.Nodes) == 0 && (job.State != adminapi.Queued || slices.ContainsFunc(job.Tasks, hasRun)) {
-		return fleet.Nodes // They were too many to name.
+	names := slices.Clone(job.Nodes)
+	if len(names) == 0 && (job.State != adminapi.Queued || slices.ContainsFunc(job.Tasks, hasRun)) { // They were too many to name.
+		for _, node := range fleet.Nodes {
+			names = append(names, node.Name)
+		}
 	}
-	listed := map[string]adminapi.NodeStatus{}
-	for _, node := range fleet.Nodes {
-		listed[node.Name] = node
-	}
-	nodes := make([]adminapi.NodeStatus, len(job.Nodes))
-	for i, name := range job.Nodes {
-		nodes[i] = listed[name]
-		nodes[i].Name = name
-	}
-	return nodes
+	slices.Sort(names)
+	return fleet.NodesNamed(slices.Compact(names))
 }
 
 // Cover adds nodes, or updates what is known of them.
 func (r *Reader) Cover(nodes []adminapi.NodeStatus) {
 	for _, node := range nodes {
-		if r.feeds[node.Name] == nil {
-			r.feeds[node.Name] = new(feed)
+		key := feedKey{node.Cell, strings.TrimPrefix(node.Name, node.Cell+"/")} // A namesake may come or go.
+		if r.feeds[key] == nil {
+			delete(r.feeds, feedKey{node: key.node}) // It was not listed before.
+			r.feeds[key] = new(feed)
 		}
-		r.feeds[node.Name].node = node
+		r.feeds[key].node = node
 	}
 }
 
 // Silent names the nodes whose last call failed.
-func (r *Reader) Silent() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.feeds)), func(name string) bool { return !r.feeds[name].silent })
+func (r *Reader) Silent() (names []string) {
+	for _, f := range r.feeds {
+		if f.silent {
+			names = append(names, f.node.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Read yields the lines that the nodes have now. It goes on without a node that

@@ -10,6 +10,8 @@ import (
 const (
 	CodeCold     = "cold"      // The disks may be old, and somebody has yet to confirm that they are not.
 	CodeWentBack = "went_back" // A home has lost writes.
+
+	CodeUnregistered = "unregistered" // The cell is new, and the directory has yet to take it in.
 )
 
 // A Wait says why some of a cell's homes are closed.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -35,5 +36,17 @@ func TestANewDirectoryTakesTheFleetsIDFromItsCells(t *testing.T) {
 	w.run(20 * time.Second)
 	if got := w.current.Map().Fleet; id == "" || got != id {
 		t.Errorf("the fleet was %q, and is now %q", id, got)
+	}
+}
+
+// The first cell is too small to be given a span, so nothing else keeps its name from the second.
+func TestARunningCellKeepsItsName(t *testing.T) {
+	w := settledWorld(t, 1)
+	first := w.addCell("south-1", 1)
+	w.run(10 * time.Second)
+	namesake := first.report()
+	namesake.CellID, namesake.Digest = "other", emptyDigest
+	if _, err := perform[fleet.Renewal](w, fleet.MethodReport, namesake); err == nil || !strings.Contains(err.Error(), RenameAdvice) {
+		t.Errorf("a namesake reported, and got the error %v", err)
 	}
 }

@@ -31,7 +31,7 @@ func (e *Manager) keepReporting(t *actor.Task) {
 			err := e.ask(t, &p, func(renewRequest fleet.RenewRequest) (fleet.Renewal, error) {
 				return actor.Call[fleet.Renewal](t, actor.CellLeader(fleet.DirectoryCell), fleet.MethodReport, e.report(t, renewRequest), fleet.LeaseTerm)
 			})
-			if err != nil {
+			if e.noteRefusal(err); err != nil {
 				e.config.Logger.Debug("the directory did not take the report", "error", err)
 				t.Sleep(10 * retryAfter)
 			}

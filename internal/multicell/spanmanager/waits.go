@@ -15,6 +15,9 @@ import (
 // waits returns one Wait for each reason.
 func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 	if !e.Warm() {
+		if own, _ := e.fleet.Cell(e.config.Name); own.CellID != e.config.CellID {
+			return []fleet.Wait{waitToRegister(e.config.Name, e.warmth.directoryRefusal)}
+		}
 		directoryAnswers := e.warmth.directoryAnswered != 0 && t.Now()-e.warmth.directoryAnswered < fleet.LeaseTerm
 		var standIns []string
 		if len(e.possibleWitnesses()) >= minWitnesses {
@@ -47,6 +50,15 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 		waits[i].Homes = append(waits[i].Homes, s.Bounds(s.Home))
 	}
 	return waits
+}
+
+// waitToRegister is for a cell that no map of its own names.
+func waitToRegister(cellName, refusal string) fleet.Wait {
+	message := cellName + " has yet to join its fleet, and does so by itself once the directory is founded and answers"
+	if refusal != "" {
+		message = "the directory refuses " + cellName + ": " + refusal
+	}
+	return fleet.Wait{Code: fleet.CodeUnregistered, Message: message}
 }
 
 // waitForDirectory is for a cold cell that has no word from the directory. StandIns are the cells whose word it still

@@ -120,6 +120,30 @@ type NodeStatus struct {
 	DataDir string `json:"data_dir,omitempty"`
 }
 
+// FullName returns CELL/NODE. A name alone is unique only within its cell.
+func (n NodeStatus) FullName() string { return n.Cell + "/" + n.Name }
+
+// NodesNamed returns every node that has one of some names, in their order. If several have the same, each is given
+// its FullName as its Name. One that the status does not list has only a name.
+func (s Status) NodesNamed(names []string) (nodes []NodeStatus) {
+	listed := map[string][]NodeStatus{}
+	for _, n := range s.Nodes {
+		listed[n.Name] = append(listed[n.Name], n)
+	}
+	for _, name := range names {
+		if len(listed[name]) == 0 {
+			nodes = append(nodes, NodeStatus{Name: name})
+		}
+		for _, n := range listed[name] {
+			if len(listed[name]) > 1 {
+				n.Name = n.FullName()
+			}
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
 // A Problem is something that is stuck or at risk.
 type Problem struct {
 	Code     string   `json:"code"`

@@ -162,7 +162,9 @@ func (s *JobStatus) RestrictTo(callers job.TableAccess) {
 // its TestNoReasonShowsWhatARestrictedCallerMayNotSee keeps the two in step.
 var quoting = regexp.MustCompile(`(?s)(cannot fetch|cannot run|fetching) .*`)
 
-func withoutQuotes(reason string) string { return quoting.ReplaceAllString(reason, "$1 (restricted)") }
+func withoutQuotes(reason string) string {
+	return quoting.ReplaceAllString(reason, "$1 [details hidden from this token]")
+}
 
 // TaskStatus describes one task. Node and LeaseEpoch are those of its last lease,
 // but a queued task has no Node until it has a new one. If the state is unknown, only Index, Cell and Reason are current.

@@ -18,6 +18,8 @@ type fleetView struct {
 	directed bool   // The directory answered.
 	own      string // The cell that asked.
 	cells    map[string]cellAnswer
+
+	fellSilent []string // Homes with a short lag, from which no standby has heard since the status began.
 }
 
 // A silent cell's status is the last that it gave, if any.
@@ -61,11 +63,15 @@ func (c *fleetView) setNamesakesAside() (problems []adminapi.Problem) {
 			continue
 		}
 		c.cells[member.Name] = cellAnswer{silent: true}
-		if !answer.silent {
-			problems = append(problems, adminapi.Problem{Code: "cell_name_in_use", Cell: member.Name, Message: fmt.Sprintf(
-				"a new cell named %s answers, which has none of the old one's data; "+
-					"fail the old one over and forget it, and the new one is admitted", member.Name)})
+		if answer.silent {
+			continue
 		}
+		advice := "if the old one is lost for good, fail it over and forget it, and the new one is admitted; otherwise "
+		if c.heardByOthers(member.Name) {
+			advice = "the old one is running, so "
+		}
+		problems = append(problems, adminapi.Problem{Code: "cell_name_in_use", Cell: member.Name, Message: fmt.Sprintf(
+			"a new cell named %s answers, which has none of the old one's data; %s%s", member.Name, advice, directory.RenameAdvice)})
 	}
 	return problems
 }

@@ -123,6 +123,17 @@ func TestANewCellIsNotTakenForTheOneWhoseNameItHas(t *testing.T) {
 	}
 }
 
+func TestNobodyIsToldToGiveUpARunningCellForItsNamesake(t *testing.T) {
+	for answered, want := range map[string]string{"west-1": "; the old one is running, so start the new", "": "; if the old one is lost for good,"} {
+		c := healthyFleetView()
+		c.Map.Cells[2].CellID, c.cells["west-1"].Cells[0].ID = "old", "new"
+		c.Answered, c.Streams = []string{answered}, nil
+		if got := messageOf(c.status(), "cell_name_in_use"); !strings.Contains(got, want) {
+			t.Errorf("the directory hears %q, and status says %q", answered, got)
+		}
+	}
+}
+
 func TestAFleetViewAddsUpToAStatus(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*fleetView)

@@ -86,7 +86,9 @@ func (d *Server) fleetView(ctx context.Context) *fleetView {
 	for _, named := range c.Map.Cells {
 		ask(named.Name)
 	}
+	conclude := d.lookAgain(ctx, p, c)
 	asking.Wait()
+	conclude()
 	return c
 }
 

@@ -51,6 +51,7 @@ type farFleet struct {
 	roundTrips map[string]time.Duration
 	poll       time.Duration // What the directory waits for its cells.
 	slow       []string      // As the server's own span manager reports.
+	lastCopied time.Time     // When the stream from west-1 stopped, if it has.
 }
 
 func (f farFleet) travel(ctx context.Context, cellName string, trips int) error {
@@ -79,6 +80,9 @@ func (f farFleet) do(ctx context.Context, cellName string, cmd kv.Command) kv.Re
 		}
 		o := healthyFleetView().Overview
 		o.Answered = slices.Collect(maps.Keys(f.roundTrips))
+		if !f.lastCopied.IsZero() {
+			o.Streams[0].Lag = new(adminapi.MillisOf(time.Since(f.lastCopied) - f.poll))
+		}
 		body = o
 	}
 	answer, _ := json.Marshal(map[string]any{"body": body})
@@ -96,6 +100,30 @@ func (f farFleet) RoundTrip(req *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
+func (f farFleet) server() *Server {
+	m := healthyFleetView().Map
+	for i := range m.Cells {
+		m.Cells[i].Addrs = []string{m.Cells[i].Name + ":1"}
+		m.Cells[i].Revision = 1
+	}
+	d := New(Config{Name: "east-1", Cell: healthyCell{}, Directory: []string{fleet.DirectoryCell + ":1"}, Map: func() *fleet.Map { return m }, Do: f.do})
+	d.http = &http.Client{Transport: f}
+	return d
+}
+
+func TestACellThatHasJustDiedIsNotSaidToBeHeardByOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := farFleet{roundTrips: map[string]time.Duration{"east-1": 0, fleet.DirectoryCell: 0}, poll: directory.PollPatience}
+		if !f.server().fleetView(t.Context()).heardByOthers("west-1") {
+			t.Error("a cell whose stream flows is taken for dead")
+		}
+		f.lastCopied = time.Now().Add(-200 * time.Millisecond)
+		if got := f.server().fleetView(t.Context()).status().Verdict; got != "Some keys are out of reach, in west-1." {
+			t.Errorf("just after west-1 has died, the verdict is %q", got)
+		}
+	})
+}
+
 func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
 	const own, dir, far = "east-1", fleet.DirectoryCell, 2 * time.Second
 	type trips = map[string]time.Duration
@@ -111,13 +139,7 @@ func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				m := healthyFleetView().Map
-				for i := range m.Cells {
-					m.Cells[i].Addrs = []string{m.Cells[i].Name + ":1"}
-					m.Cells[i].Revision = 1
-				}
-				d := New(Config{Name: own, Cell: healthyCell{}, Directory: []string{dir + ":1"}, Map: func() *fleet.Map { return m }, Do: c.do})
-				d.http = &http.Client{Transport: c.farFleet}
+				d := c.server()
 				began := time.Now()
 				fleetView := d.fleetView(t.Context())
 				if took := time.Since(began); took > c.within {

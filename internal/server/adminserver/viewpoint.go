@@ -1,11 +1,14 @@
 package adminserver
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -15,12 +18,60 @@ import (
 // freshLag is the lag up to which a stream shows that its home is still running.
 const freshLag = 2 * time.Second
 
+// lagJitter is how much a flowing stream's lag may differ from one look to the next.
+const lagJitter = 300 * time.Millisecond
+
 // heardByOthers reports whether a cell is silent here, although the directory or a standby has just heard from it.
 func (c *fleetView) heardByOthers(name string) bool {
-	flows := func(s adminapi.StreamStatus) bool {
-		return s.Home == name && s.Lag != nil && s.Lag.Duration() <= freshLag
+	lag, known := leastLag(c.Streams, name)
+	flows := known && lag <= freshLag && !slices.Contains(c.fellSilent, name)
+	return c.cells[name].silent && (slices.Contains(c.Answered, name) || flows)
+}
+
+// leastLag returns how long ago any standby last heard from a home.
+func leastLag(streams []adminapi.StreamStatus, home string) (least time.Duration, known bool) {
+	for _, s := range streams {
+		if s.Home == home && s.Lag != nil && (!known || s.Lag.Duration() < least) {
+			least, known = s.Lag.Duration(), true
+		}
 	}
-	return c.cells[name].silent && (slices.Contains(c.Answered, name) || slices.ContainsFunc(c.Streams, flows))
+	return least, known
+}
+
+// lookAgain is for the homes that seem to be running only by their short lag. A cell that has just died has one too, so
+// their standbys are asked once more, whether they have heard anything since the status began. The caller must call conclude
+// once every cell has been asked. That waits only if such a home is silent.
+func (d *Server) lookAgain(ctx context.Context, p *patience, c *fleetView) (conclude func()) {
+	var doubted []string
+	var longest time.Duration
+	for _, home := range c.Map.Cells {
+		if lag, known := leastLag(c.Streams, home.Name); known && lag <= freshLag && !slices.Contains(c.Answered, home.Name) {
+			doubted, longest = append(doubted, home.Name), max(longest, lag)
+		}
+	}
+	if len(doubted) == 0 || time.Since(p.began) > slowPatience-overviewPatience {
+		return func() {}
+	}
+	looking := startAfter(ctx, longest+lagJitter-time.Since(p.began), func(ctx context.Context) {
+		asked := time.Since(p.began)
+		var o directory.Overview // Without an answer, the first look stands.
+		if c.directed {
+			o, _ = call[directory.Overview](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
+		} else {
+			o = d.reckon(ctx, p)
+		}
+		for _, name := range doubted {
+			if lag, _ := leastLag(o.Streams, name); lag > asked {
+				c.fellSilent = append(c.fellSilent, name)
+			}
+		}
+	})
+	return func() {
+		defer looking.stop()
+		if slices.ContainsFunc(doubted, func(name string) bool { return c.cells[name].silent }) {
+			looking.done.Wait()
+		}
+	}
 }
 
 func (c *fleetView) describeSilence(name string) string {

@@ -12,11 +12,13 @@ import (
 func noteWaits(status *adminapi.Status, waits []fleet.Wait) {
 	for _, w := range waits {
 		status.Problems = append(status.Problems, adminapi.Problem{Code: w.Code, Message: w.Message})
-		status.Settled = false
+		status.Settled = status.Settled && w.Code == fleet.CodeUnregistered // A new cell has no home yet.
 	}
 }
 
-func isWait(p adminapi.Problem) bool { return p.Code == fleet.CodeCold || p.Code == fleet.CodeWentBack }
+func isWait(p adminapi.Problem) bool {
+	return p.Code == fleet.CodeCold || p.Code == fleet.CodeWentBack || p.Code == fleet.CodeUnregistered
+}
 
 // waitingHomes returns the cells that answer, and have users' keys that they may not serve yet.
 func (c *fleetView) waitingHomes() (names []string) {

@@ -30,6 +30,9 @@ type sample struct {
 	P50Ms    float64          `json:"p50,omitempty"`
 	P99Ms    float64          `json:"p99,omitempty"`
 	Lag      *adminapi.Millis `json:"lag,omitempty"`
+
+	// LagAtLeast takes the place of Lag while that of some stream is unknown. It is the worst of the others, or zero.
+	LagAtLeast *adminapi.Millis `json:"lag_at_least,omitempty"`
 }
 
 // A change is a difference between one status and the next.
@@ -73,13 +76,19 @@ func sampleOf(now time.Time, status adminapi.Status) sample {
 			s.P50Ms, s.P99Ms = max(s.P50Ms, load.P50Ms), max(s.P99Ms, load.P99Ms)
 		}
 	}
+	var worst adminapi.Millis
+	unknown := false
 	for _, stream := range status.Streams {
 		if stream.Lag == nil {
-			s.Lag = nil
-			break
-		} else if s.Lag == nil || *stream.Lag > *s.Lag {
-			s.Lag = stream.Lag
+			unknown = true
+		} else {
+			worst = max(worst, *stream.Lag)
 		}
+	}
+	if unknown {
+		s.LagAtLeast = &worst
+	} else if len(status.Streams) > 0 {
+		s.Lag = &worst
 	}
 	return s
 }
@@ -88,7 +97,7 @@ func sampleOf(now time.Time, status adminapi.Status) sample {
 func nodeChanges(now time.Time, before, after adminapi.Status) (changes []change) {
 	was := map[string]adminapi.NodeState{}
 	for _, n := range before.AllNodes() {
-		was[n.Name] = n.State
+		was[n.FullName()] = n.State
 	}
 	type fate struct {
 		cell  string
@@ -97,7 +106,7 @@ func nodeChanges(now time.Time, before, after adminapi.Status) (changes []change
 	var fates []fate
 	met := map[fate][]adminapi.NodeStatus{}
 	for _, n := range after.AllNodes() {
-		if f := (fate{n.Cell, n.State}); was[n.Name] != "" && was[n.Name] != n.State {
+		if f := (fate{n.Cell, n.State}); was[n.FullName()] != "" && was[n.FullName()] != n.State {
 			if met[f] = append(met[f], n); len(met[f]) == 1 {
 				fates = append(fates, f)
 			}

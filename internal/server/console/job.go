@@ -33,7 +33,7 @@ type jobView struct {
 	Command []string              `json:"command"`
 	Tasks   []adminapi.TaskStatus `json:"tasks"`
 	Lines   []adminapi.OutputLine `json:"lines"`
-	Unread  []string              `json:"unread,omitempty"`  // Nodes that did not answer.
+	Unread  []string              `json:"unread,omitempty"`  // Nodes and cells that did not answer.
 	Unasked int                   `json:"unasked,omitempty"` // Nodes beyond maxSources.
 
 	Restricted bool `json:"restricted,omitempty"` // The viewer lacks some of the job's table rights.
@@ -97,8 +97,8 @@ func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAcces
 		return jobView{}, err
 	}
 	status.RestrictTo(viewers)
-	names := sourcesOf(status, s.task)
-	view := jobView{jobRow: jobRow{status.JobSummary, reasonOf(status)}, Command: status.Spec.Command, Unasked: max(len(names)-maxSources, 0)}
+	sources := fleet.NodesNamed(sourcesOf(status, s.task))
+	view := jobView{jobRow: jobRow{status.JobSummary, reasonOf(status)}, Command: status.Spec.Command, Unasked: max(len(sources)-maxSources, 0)}
 	view.Restricted = status.Restricted
 	view.Tasks = slices.SortedStableFunc(slices.Values(status.Tasks), func(a, b adminapi.TaskStatus) int { return interest(b) - interest(a) })
 	view.Tasks = view.Tasks[:min(len(view.Tasks), maxTasks)]
@@ -107,7 +107,8 @@ func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAcces
 	if s.task != everyTask {
 		req.Task = &s.task
 	}
-	view.Lines, view.Unread = c.tail(ctx, req, names[:len(names)-view.Unasked], fleet.Nodes)
+	view.Lines, view.Unread = c.tail(ctx, req, sources[:len(sources)-view.Unasked])
+	view.Unread = append(view.Unread, status.Silent...)
 	return view, nil
 }
 
@@ -136,22 +137,22 @@ func sourcesOf(status adminapi.JobStatus, index int) (names []string) {
 }
 
 // tail merges the last lines from some nodes, and names those that gave none.
-func (c *console) tail(ctx context.Context, req adminapi.OutputRequest, names []string, nodes []adminapi.NodeStatus) (lines []adminapi.OutputLine, unread []string) {
+func (c *console) tail(ctx context.Context, req adminapi.OutputRequest, nodes []adminapi.NodeStatus) (lines []adminapi.OutputLine, unread []string) {
 	ctx, cancel := context.WithTimeout(ctx, outputPatience)
 	defer cancel()
-	pages := make([]adminapi.OutputPage, len(names))
+	pages := make([]adminapi.OutputPage, len(nodes))
 	var asking sync.WaitGroup
-	for i, name := range names {
-		if at := slices.IndexFunc(nodes, func(n adminapi.NodeStatus) bool { return n.Name == name }); at >= 0 {
+	for i, n := range nodes {
+		if n.Addr != "" {
 			source := c.node
-			source.Addr = nodes[at].Addr
+			source.Addr = n.Addr
 			asking.Go(func() { pages[i], _ = source.Output(ctx, req) })
 		}
 	}
 	asking.Wait()
 	for i, page := range pages {
 		if lines = append(lines, page.Lines...); page.Lines == nil {
-			unread = append(unread, names[i])
+			unread = append(unread, nodes[i].Name)
 		}
 	}
 	slices.SortStableFunc(lines, func(a, b adminapi.OutputLine) int { return a.Time.Compare(b.Time) })

@@ -12,7 +12,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -30,6 +29,8 @@ func afterAFailover(t *testing.T) *stage {
 		},
 		Nodes:   append(nodesOf("north-1")[:3], nodesOf("west-1")[:3]...),
 		Streams: []adminapi.StreamStatus{{Home: "north-1", Standby: "west-1", Spans: 1, Lag: new(adminapi.Millis(90))}},
+
+		Failovers: []adminapi.FailoverRecord{{Cell: "east-1", Loss: new(adminapi.Millis(8700))}},
 	}
 	return s
 }
@@ -46,9 +47,6 @@ func (b tab) read(selector, script string) string {
 }
 
 func TestTheCountOfNodesDoesNotHideADeadCell(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-1", Symptom: `beside a dead cell, the figure is .*6 of 6 live`}) {
-		return
-	}
 	figure := serve(t, afterAFailover(t)).read("#figures .figure:last-child", "e.textContent")
 	if strings.Contains(figure, "6 of 6 live") && !strings.Contains(figure, "east-1") {
 		t.Errorf("beside a dead cell, the figure is %q", figure)
@@ -56,30 +54,27 @@ func TestTheCountOfNodesDoesNotHideADeadCell(t *testing.T) {
 }
 
 func TestAFailedOverCellIsNotSaidToLoseNothing(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-6", Symptom: `could lose "nothing"`}) {
-		return
-	}
-	if loss := serve(t, afterAFailover(t)).read(`[data-home="east-1"] .loss`, "e.textContent"); loss == "nothing" {
+	if loss := serve(t, afterAFailover(t)).read(`[data-home="east-1"] .loss`, "e.textContent"); loss != "failed over; possible loss 8.7 s" {
 		t.Errorf("the cell that was failed over could lose %q", loss)
 	}
 }
 
-func TestASickNodeLooksUnlikeAHealthyOne(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-8", Symptom: `both are drawn as`}) {
-		return
-	}
+func TestASickOrFullNodeLooksUnlikeAHealthyOne(t *testing.T) {
 	s := afterAFailover(t)
 	s.status.Nodes[0].Sick = "disk"
+	s.status.Problems = []adminapi.Problem{{Code: "disk_full", Cell: "north-1", WaitsFor: []string{"north-1-n3"}}}
 	b := serve(t, s)
-	if sick := b.read(`[data-node="north-1-n1"]`, "e.className"); sick == b.read(`[data-node="north-1-n2"]`, "e.className") {
-		t.Errorf("both are drawn as %q", sick)
+	colorOf := func(node string) string {
+		return b.read(fmt.Sprintf("[data-node=%q]", node), "getComputedStyle(e).backgroundColor")
+	}
+	for _, unwell := range []string{"north-1-n1", "north-1-n3"} {
+		if color := colorOf(unwell); color == colorOf("north-1-n2") {
+			t.Errorf("%s and a healthy node are both drawn in %s", unwell, color)
+		}
 	}
 }
 
 func TestThePageNamesAnotherNodeWhenItsOwnIsSilent(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-2", Symptom: `names no other node`}) {
-		return
-	}
 	b := serve(t, afterAFailover(t))
 	b.awaitText("#contact", "live at")
 	b.await(`window.fetch = () => Promise.reject(new TypeError("the node is dead"))`)
@@ -90,9 +85,6 @@ func TestThePageNamesAnotherNodeWhenItsOwnIsSilent(t *testing.T) {
 }
 
 func TestOutputThatCannotBeReadIsNotCalledEmpty(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-3", Symptom: `the output is "Nothing has been printed`}) {
-		return
-	}
 	s := afterAFailover(t)
 	s.jobs = []adminapi.JobStatus{jobOn("report", "east-1-n1")}
 	b := serve(t, s)
@@ -103,25 +95,19 @@ func TestOutputThatCannotBeReadIsNotCalledEmpty(t *testing.T) {
 }
 
 func TestAJobsCommandCanBePastedIntoAShell(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-7", Symptom: `in a shell, echo .* prints`}) {
-		return
-	}
-	const argument = "the shop's and the buyer's"
+	const argument = "the shop's and  the buyer's"
 	s := afterAFailover(t)
 	s.jobs = []adminapi.JobStatus{jobOn("report")}
 	s.jobs[0].Spec.Command = []string{"echo", argument}
 	b := serve(t, s)
 	b.click("#jobs a")
-	shown := b.read("#detail .command", "e.textContent")
+	shown := b.read("#detail .command", "e.innerText")
 	if out, err := exec.Command("sh", "-c", shown).Output(); string(out) != argument+"\n" {
 		t.Errorf("in a shell, %s prints %q, %v", shown, out, err)
 	}
 }
 
 func TestTheLagChartShowsAnOutage(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-4", Symptom: `is charted like a fleet with no stream`}) {
-		return
-	}
 	now, outage := time.Now(), adminapi.Status{Streams: []adminapi.StreamStatus{
 		{Home: "east-1", Standby: "west-1", Lag: new(adminapi.Millis(94_000))},
 		{Home: "west-1", Standby: "east-1", State: adminapi.StreamUnknown},
@@ -129,12 +115,14 @@ func TestTheLagChartShowsAnOutage(t *testing.T) {
 	if sampleOf(now, outage) == sampleOf(now, adminapi.Status{}) {
 		t.Error("an outage is charted like a fleet with no stream")
 	}
+	s := afterAFailover(t)
+	s.status.Streams = outage.Streams
+	if caption := serve(t, s).read(".chart:has(.unknown)", "e.textContent"); !strings.Contains(caption, "peak at least 94 s") {
+		t.Errorf("the chart says %q", caption)
+	}
 }
 
 func TestAHiddenReasonDoesNotReadAsTheCause(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "console-9", Symptom: `the task seems to be restricted`}) {
-		return
-	}
 	s := afterAFailover(t)
 	s.jobs = []adminapi.JobStatus{jobOn("report")}
 	s.jobs[0].Tables = job.TableAccess{Write: []string{"orders"}}

@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -61,12 +64,39 @@ func (a *app) initCell(ctx context.Context, nodes int) error {
 	if err != nil {
 		return err
 	}
-	status, err := finder.Await(ctx, adminapi.Settled(nodes), a.progress)
+	return a.awaitCell(ctx, finder, nodes)
+}
+
+// awaitCell waits until a cell has settled and has joined its fleet. It does not wait for a directory that does not answer,
+// which may be the next to be founded.
+func (a *app) awaitCell(ctx context.Context, finder adminapi.Finder, nodes int) error {
+	var status adminapi.Status
+	var waitsFor string
+	err := adminapi.Retry(ctx, a.progress, func(ctx context.Context) error {
+		node, found, err := finder.Find(ctx)
+		if err != nil {
+			return err
+		}
+		status, waitsFor = found, adminapi.Settled(nodes)(found)
+		i := slices.IndexFunc(status.Problems, func(p adminapi.Problem) bool { return p.Code == fleet.CodeUnregistered })
+		if waitsFor == "" && i >= 0 {
+			if waitsFor = status.Problems[i].Message; hasCode(node.PingDirectory(ctx), adminapi.CodeNoDirectory) {
+				return nil
+			}
+		}
+		if waitsFor != "" {
+			return errors.New(waitsFor)
+		}
+		return nil
+	})
 	if err != nil {
 		return afterChange("the cell is founded", err)
 	}
-	name := status.Cells[0].Name
-	return a.say(fields{"cell": name, "nodes": status.Live()}, "Cell %s is ready, with %s.", name, count(status.Live(), "node"))
+	name, live := status.Cells[0].Name, status.Live()
+	if waitsFor != "" {
+		return a.say(fields{"cell": name, "nodes": live, "waits_for": waitsFor}, "Cell %s is founded, with %s; %s.", name, count(live, "node"), waitsFor)
+	}
+	return a.say(fields{"cell": name, "nodes": live}, "Cell %s is ready, with %s.", name, count(live, "node"))
 }
 
 // foundOnce founds a cell unless some node knows of one. It always asks the

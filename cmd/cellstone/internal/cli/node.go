@@ -33,7 +33,7 @@ work, so Ctrl-C and --timeout end only the waiting. Run it again to watch.`,
 		req := adminapi.DrainRequest{Node: args[0], Cancel: *cancel}
 		var cellName string
 		err := a.askAbout(cmd.Context(), req.Node, func(ctx context.Context, node contact) error {
-			cellName = node.cell()
+			cellName, req.Node = node.cell(), node.ownName(req.Node)
 			return node.Drain(ctx, req)
 		})
 		switch {
@@ -68,7 +68,7 @@ func drained(cellName, name string) adminapi.Goal {
 		if !status.HasQuorumIn(cellName) {
 			return "waiting for the metadata range"
 		}
-		node, _ := findNode(status, name)
+		node, _ := findNode(status, cellName+"/"+name)
 		if node.Replicas == 0 {
 			return awaitedTasks(status, cellName, node)
 		}
@@ -107,7 +107,7 @@ func awaitedTasks(status adminapi.Status, cellName string, node adminapi.NodeSta
 
 func findNode(status adminapi.Status, name string) (adminapi.NodeStatus, bool) {
 	nodes := status.AllNodes()
-	i := slices.IndexFunc(nodes, func(n adminapi.NodeStatus) bool { return n.Name == name })
+	i := slices.IndexFunc(nodes, named(name))
 	if i < 0 {
 		return adminapi.NodeStatus{}, false
 	}
@@ -131,6 +131,7 @@ or there has been a trust since it last ran. Its removal then needs --accept-los
 
 func (a *app) remove(ctx context.Context, name string, acceptLoss bool) error {
 	err := a.askAbout(ctx, name, func(ctx context.Context, node contact) error {
+		name = node.ownName(name)
 		return node.otherThan(ctx, name).Remove(ctx, adminapi.RemoveRequest{Node: name, AcceptLoss: acceptLoss})
 	})
 	if err != nil {

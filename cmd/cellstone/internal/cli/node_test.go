@@ -17,7 +17,7 @@ func TestADrainIsNotDoneWhileItsNodeMayRunATask(t *testing.T) {
 	} {
 		status := adminapi.Status{
 			Cells: []adminapi.CellStatus{{Name: "east-1", Quorum: true, Load: &adminapi.Load{Pools: map[string]adminapi.PoolLoad{"batch": {}}}}},
-			Nodes: []adminapi.NodeStatus{{Name: "b1", Draining: true}},
+			Nodes: []adminapi.NodeStatus{{Name: "b1", Cell: "east-1", Draining: true}},
 		}
 		change(&status)
 		if got := drained("east-1", "b1")(status); (got == "") != (want == "") || !strings.Contains(got, want) {

@@ -46,7 +46,7 @@ has listed, and only once the list is written out.`,
 			return fail(exitInvalid, "bad_usage", "--accept-loss needs --checkpoint and --forget")
 		}
 		err := a.askAbout(cmd.Context(), args[0], func(_ context.Context, via contact) (err error) {
-			s.request = adminapi.CheckpointRequest{Node: args[0], CellID: via.status.Cells[0].ID}
+			s.request = adminapi.CheckpointRequest{Node: via.ownName(args[0]), CellID: via.status.Cells[0].ID}
 			s.target, err = via.clientOf(args[0])
 			return err
 		})

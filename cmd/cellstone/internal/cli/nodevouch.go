@@ -42,7 +42,7 @@ func (a *app) vouchForDisks(ctx context.Context, via contact, names []string) (e
 		}
 	}
 	for i, name := range names {
-		if err := adminapi.MethodVouchForDisk.Do(ctx, targets[i], adminapi.TrustRequest{Node: name, CellID: via.status.Cells[0].ID}); err != nil {
+		if err := adminapi.MethodVouchForDisk.Do(ctx, targets[i], adminapi.TrustRequest{Node: via.ownName(name), CellID: via.status.Cells[0].ID}); err != nil {
 			if i == 0 {
 				return err
 			}

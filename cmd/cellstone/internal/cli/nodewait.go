@@ -36,12 +36,14 @@ func (a *app) awaitNode(ctx context.Context, name string) error {
 	ctx, cancel := a.within(ctx, nodeWaitTimeout)
 	defer cancel()
 	err = adminapi.Retry(ctx, a.progress, func(ctx context.Context) error {
-		node, err := reachNode(ctx, finder, name)
+		node, err := locateNode(ctx, finder, name)
 		if err != nil {
 			return err
 		}
-		if err = node.Ready(ctx, name); hasCode(err, adminapi.CodeNotJoined) { // Its own advice is for a new cell.
-			return errors.New(name + " is starting")
+		name = node.FullName()
+		err = adminapi.Client{Addr: node.Addr, Token: finder.Token, HTTP: finder.HTTP}.Ready(ctx, node.Name)
+		if hasCode(err, adminapi.CodeNotJoined) { // Its own advice is for a new cell.
+			return errors.New(node.Name + " is starting")
 		}
 		return err
 	})
@@ -51,23 +53,27 @@ func (a *app) awaitNode(ctx context.Context, name string) error {
 	return err
 }
 
-// reachNode looks beyond the cell that answers only if the node is not there.
-func reachNode(ctx context.Context, finder adminapi.Finder, name string) (adminapi.Client, error) {
+// locateNode looks beyond the cell that answers unless the name has that cell in it, because any other may have a namesake.
+func locateNode(ctx context.Context, finder adminapi.Finder, name string) (node adminapi.NodeStatus, _ error) {
 	finder.Scope = adminapi.OwnCell
 	via, status, err := finder.Find(ctx)
-	node, found := findNode(status, name)
-	if err == nil && !found {
-		status, err = via.Status(ctx)
-		node, found = findNode(status, name)
+	if err != nil {
+		return node, err
 	}
-	switch {
-	case err != nil:
-		return via, err
-	case found:
-		via.Addr = node.Addr
-		return via, nil
-	case status.HasQuorum() && (status.Directory == nil || status.Directory.Quorum):
-		return via, adminapi.Errorf(adminapi.NotFound, "unknown_node", "the fleet has no node %q", name)
+	if node, found := findNode(status, name); found && node.Name != name {
+		return node, nil
 	}
-	return via, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell that answers has a node %q", name)
+	if status, err = via.Status(ctx); err != nil {
+		return node, err
+	}
+	if _, err := cellWith(status, "node", name, named(name)); err != nil {
+		return node, err
+	}
+	if node, found := findNode(status, name); found {
+		return node, nil
+	}
+	if status.HasQuorum() && (status.Directory == nil || status.Directory.Quorum) {
+		return node, adminapi.Errorf(adminapi.NotFound, "unknown_node", "the fleet has no node %q", name)
+	}
+	return node, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell that answers has a node %q", name)
 }

@@ -116,17 +116,15 @@ func (c contact) otherThan(ctx context.Context, name string) adminapi.Client {
 func (a *app) askCellOf(ctx context.Context, kind, name string, match func(adminapi.NodeStatus) bool, call func(context.Context, contact) error) error {
 	return a.ask(ctx, func(ctx context.Context, node contact) error {
 		fleet, err := node.fleetStatus(ctx)
-		var cells []string
-		for _, n := range fleet.AllNodes() {
-			if match(n) && !slices.Contains(cells, n.Cell) {
-				cells = append(cells, n.Cell)
-			}
+		if err != nil {
+			return err
 		}
-		if len(cells) > 1 {
-			return badUsage("several cells have a %s named %q: %s", kind, name, strings.Join(cells, ", "))
+		cellName, err := cellWith(fleet, kind, name, match)
+		if err != nil {
+			return err
 		}
-		if len(cells) == 1 {
-			node, err = node.inCell(ctx, fleet, cells[0])
+		if cellName != "" {
+			node, err = node.inCell(ctx, fleet, cellName)
 		} else if silent := silentCells(fleet); len(silent) > 0 {
 			err = fail(exitRefused, adminapi.CodeCellUnreachable, "no cell that answers has a %s named %q, and no answer came from %s",
 				kind, name, strings.Join(silent, ", "))
@@ -149,9 +147,35 @@ func silentCells(status adminapi.Status) (names []string) {
 	return names
 }
 
-// askAbout is askCellOf for a call about one node.
+// askAbout is askCellOf for a call about one node, which is given as NODE or CELL/NODE.
 func (a *app) askAbout(ctx context.Context, name string, call func(context.Context, contact) error) error {
-	return a.askCellOf(ctx, "node", name, func(n adminapi.NodeStatus) bool { return n.Name == name }, call)
+	return a.askCellOf(ctx, "node", name, named(name), call)
+}
+
+// named matches the nodes that NODE or CELL/NODE may mean.
+func named(name string) func(adminapi.NodeStatus) bool {
+	return func(n adminapi.NodeStatus) bool { return n.Name == name || n.FullName() == name }
+}
+
+// ownName returns the name by which the contact's cell knows NODE or CELL/NODE.
+func (c contact) ownName(name string) string {
+	node, _ := findNode(c.status, name)
+	return cmp.Or(node.Name, name)
+}
+
+// cellWith returns the cell that has matching nodes, or "". It fails if several have.
+func cellWith(status adminapi.Status, kind, name string, match func(adminapi.NodeStatus) bool) (string, error) {
+	var cells []string
+	for _, n := range status.AllNodes() {
+		if match(n) && !slices.Contains(cells, n.Cell) {
+			cells = append(cells, n.Cell)
+		}
+	}
+	if len(cells) > 1 {
+		return "", adminapi.Errorf(adminapi.Invalid, "bad_usage", "several cells have a %s named %q: %s", kind, name, strings.Join(cells, ", ")).
+			Advise("Say which is meant, as in %s/%s.", cells[0], name)
+	}
+	return cmp.Or(cells...), nil
 }
 
 // ask finds a node that answers and passes it to call, all within --timeout.

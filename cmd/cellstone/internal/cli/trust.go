@@ -40,7 +40,7 @@ A node saves a checkpoint of each replica that a trust overwrites or discards.
 			return fail(exitInvalid, "bad_usage", "--range needs --adopt; a plain trust is for the whole node")
 		}
 		return cannot("trust the disk of "+args[0], a.askAbout(cmd.Context(), args[0], func(ctx context.Context, node contact) error {
-			return a.trust(ctx, node, args[0], flags)
+			return a.trust(ctx, node, node.ownName(args[0]), flags)
 		}))
 	}
 	return cmd

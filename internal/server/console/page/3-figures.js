@@ -33,7 +33,7 @@ function showFigures(fleet) {
       now.p50 && `${duration(now.p50)} p50, of those answered`,
       chart(samples, { p99: "accent", p50: "good" }, duration)),
     lagFigure(fleet.streams, now, samples),
-    nodesFigure(allNodes(fleet)));
+    nodesFigure(allNodes(fleet), fleet.cells));
 }
 
 // A request that a Go client sends to a dead node is counted nowhere, so the count is then only a lower bound.
@@ -51,33 +51,42 @@ function lagFigure(streams, now, samples) {
   const tone = lagTone(now.lag), unknown = streams.filter((s) => s.lag_ms == null).length;
   return figure(title, h("span", { class: tone !== "good" && tone }, duration(now.lag)),
     `${unknown ? `for ${unknown}` : "worst"} of ${plural(streams.length, "stream")}`,
-    chart(samples, { lag: tone === "good" ? "accent" : tone }, duration));
+    chart(samples.map((s) => ({ ...s, lag: s.lag ?? s.lag_at_least })), { lag: tone === "good" ? "accent" : tone }, duration,
+      (s) => s.lag_at_least != null));
 }
 
-function nodesFigure(nodes) {
+// The status lists a silent cell's nodes only if the asked node remembers them.
+function nodesFigure(nodes, cells) {
+  const listed = new Set(nodes.map((n) => n.cell)), uncounted = cells.filter((c) => c.silent && !listed.has(c.name)).map((c) => c.name);
+  const note = uncounted.length > 0 && h("span.bad", `not counting ${uncounted.join(", ")}: no answer`);
   const count = (holds) => nodes.filter(holds).length, live = count((n) => n.state === "live");
   const line = (tone, name, n) => h("div.tally", h("span", name), bar(n, nodes.length, tone), h("b", whole(n)));
-  return figure("Nodes", [whole(live), h("small", ` of ${whole(nodes.length)} live`)], "", h("div",
+  return figure("Nodes", [whole(live), h("small", ` of ${whole(nodes.length)} live`)], note, h("div",
     line("warn", "suspect", count((n) => n.state === "suspect")),
     line("bad", "dead", count((n) => n.state === "dead")),
     line("lent", "on loan", count((n) => n.loan))));
 }
 
-// chart draws from zero, and leaves a gap where it has no sample.
-function chart(samples, tones, format) {
+// chart draws from zero, and leaves a gap where it has no sample. It shades the samples that are only lower bounds.
+function chart(samples, tones, format, isBound = () => false) {
   const longestStep = 20e3, end = Date.parse(samples.at(-1).at);
   const span = Math.max(end - Date.parse(samples[0].at), 60e3);
   const top = Math.max(...samples.flatMap((s) => Object.keys(tones).map((field) => s[field] ?? 0)));
-  const paths = Object.entries(tones).filter(([field]) => samples.some((s) => s[field])).map(([field, tone]) => {
+  const x = (s) => 100 - (100 * (end - Date.parse(s.at))) / span;
+  const runsOf = (holds) => {
     const runs = [[]];
     samples.forEach((s, i) => {
-      if (s[field] == null || (i > 0 && Date.parse(s.at) - Date.parse(samples[i - 1].at) > longestStep)) runs.push([]);
-      if (s[field] != null) runs.at(-1).push([100 - (100 * (end - Date.parse(s.at))) / span, 100 - (95 * s[field]) / top]);
+      if (!holds(s) || (i > 0 && Date.parse(s.at) - Date.parse(samples[i - 1].at) > longestStep)) runs.push([]);
+      if (holds(s)) runs.at(-1).push(s);
     });
-    return runs.filter((run) => run.length > 0).map((run) => [
+    return runs.filter((run) => run.length > 0);
+  };
+  const paths = Object.entries(tones).filter(([field]) => samples.some((s) => s[field])).map(([field, tone]) =>
+    runsOf((s) => s[field] != null).map((run) => run.map((s) => [x(s), 100 - (95 * s[field]) / top])).map((run) => [
       h("path.area", { class: tone, d: `M${run[0][0]},100 L${run.join(" ")} V100` }),
-      h("path.line", { class: tone, d: `M${run[0]} L${run.join(" ")}` })]);
-  });
-  return h("div.chart", h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, paths),
-    h("div.heading.faint", h("span", `last ${duration(span)}`), top > 0 && h("span", `peak ${format(top)}`)));
+      h("path.line", { class: tone, d: `M${run[0]} L${run.join(" ")}` })]));
+  const shades = runsOf(isBound).map((run) => h("path.unknown", { d: `M${x(run[0])},0 H${x(run.at(-1))} V100 H${x(run[0])} Z` }));
+  return h("div.chart", h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, shades, paths),
+    h("div.heading.faint", h("span", `last ${duration(span)}`), shades.length > 0 && h("span.bad", "shaded: unknown"),
+      top > 0 && h("span", `peak ${shades.length > 0 ? "at least " : ""}${format(top)}`)));
 }

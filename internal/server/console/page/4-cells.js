@@ -1,21 +1,33 @@
 // Cells by region with their nodes by domain, and the hottest ranges.
 
-const allNodes = (fleet) => [...(fleet.nodes ?? []), ...(fleet.directory?.nodes ?? [])];
+// These problems name a node that may be live, and yet cannot do all its work.
+const nodeTroubles = new Map([["disk_full", "disk nearly full"], ["node_stuck", "stuck"], ["node_restarting", "keeps restarting"], ["certificate_expired", "certificate expired"]]);
+
+// allNodes gives each node its troubles.
+function allNodes(fleet) {
+  const problems = Map.groupBy((fleet.problems ?? []).filter((p) => nodeTroubles.has(p.code)), (p) => p.waits_for?.[0]);
+  const troublesOf = (n) => [...(n.sick ? [`sick (${n.sick})`] : []),
+    ...(problems.get(n.name) ?? []).filter((p) => !p.cell || p.cell === n.cell).map((p) => nodeTroubles.get(p.code))];
+  return [...(fleet.nodes ?? []), ...(fleet.directory?.nodes ?? [])].map((n) => ({ ...n, troubles: troublesOf(n) }));
+}
+
+const conditionOf = (n) => [n.state, ...n.troubles, ...(n.draining ? ["draining"] : [])].join(", ");
+const isUnwell = (n) => n.state === "live" && n.troubles.length > 0;
 
 // Beyond this many nodes, they are drawn small and domains lose their captions.
 const roomyNodes = 120;
 
 function showCells(fleet) {
-  const nodes = Map.groupBy(fleet.nodes ?? [], (n) => n.cell);
+  const nodes = Map.groupBy(allNodes(fleet), (n) => n.cell);
   const regions = groups(fleet.cells, (c) => c.region).map(([region, cells]) => h("div.region",
     h("div.heading", h("h3", region), h("span.faint", plural(cells.length, "cell"))),
     cells.sort((a, b) => byName(a.name, b.name)).map((c) => cellCard(c, nodes.get(c.name) ?? []))));
   const key = (kind, name) => h("span.key", h("i.node", { class: kind }), name);
   show("cells",
-    heading("Cells", key("checkout", "checkout"), key("batch", "batch"), key("lent", "on loan"), key("suspect", "suspect"), key("dead", "dead")),
+    heading("Cells", key("checkout", "checkout"), key("batch", "batch"), key("lent", "on loan"), key("unwell", "sick or full"), key("suspect", "suspect"), key("dead", "dead")),
     h("div.regions", { class: allNodes(fleet).length > roomyNodes && "dense" }, regions),
     fleet.directory && h("a.directory", { href: linkTo({ cell: "directory" }) },
-      h("b", "directory"), h("span.nodes", fleet.directory.nodes.map(nodeSquare)),
+      h("b", "directory"), h("span.nodes", (nodes.get("directory") ?? []).map(nodeSquare)),
       margin({ ...fleet.directory, silent: !fleet.directory.quorum })));
 }
 
@@ -33,8 +45,8 @@ const rank = (n) => (n.loan ? 1 : n.pool === "checkout" ? 0 : 2);
 const byKind = (a, b) => rank(a) - rank(b);
 
 function nodeSquare(n) {
-  const kind = n.state !== "live" ? n.state : n.loan ? "lent" : n.pool;
-  const title = `${n.name} in ${n.domain}: ${n.state}${n.sick ? `, sick (${n.sick})` : ""}${n.draining ? ", draining" : ""}\n${poolOf(n)}, leads ${n.leaders} of ${plural(n.replicas, "replica")}`;
+  const kind = n.state !== "live" ? n.state : isUnwell(n) ? "unwell" : n.loan ? "lent" : n.pool;
+  const title = `${n.name} in ${n.domain}: ${conditionOf(n)}\n${poolOf(n)}, leads ${n.leaders} of ${plural(n.replicas, "replica")}`;
   return h("i.node", { class: kind, title, "data-node": n.name });
 }
 
@@ -67,7 +79,7 @@ function cellDetail(fleet, name) {
     cell.load && ["Busiest node", `${Math.round(100 * cell.load.busy)}%`],
     cell.load && ["Free", bytes(cell.load.free_bytes)]];
   const rows = nodes.sort((a, b) => (a.state === "live") - (b.state === "live") || byName(a.domain, b.domain)).map((n) => [
-    h("b", n.name), n.domain, poolOf(n), badge(nodeTones[n.sick ? "suspect" : n.state], n.state, n.sick && `, sick (${n.sick})`, n.draining && ", draining"),
+    h("b", n.name), n.domain, poolOf(n), badge(isUnwell(n) ? "warn" : nodeTones[n.state], conditionOf(n)),
     n.replicas, n.leaders, bytes(n.bytes), h("code", n.addr)]);
   return [heading(name, cell && margin(cell)), facts && factList(facts),
     table(["Node", "Domain", "Pool", "State", ">Replicas", ">Leads", ">Size", "Address"], rows)];
@@ -83,5 +95,5 @@ function showRanges(fleet) {
     h("span.whole", link({ cell: r.cell }, r.cell), ` #${r.id}`), r.table, h("span.whole", r.leader),
     bar(r.requests_per_s, hot[0].requests_per_s, "accent"), whole(r.requests_per_s)]);
   show("ranges", heading("Hot ranges"),
-    hot.length > 0 ? table(["Range", "Table", "Leader", "", ">Requests/s"], rows) : nothing("No range has been busy in the last few seconds."));
+    hot.length > 0 ? table(["Range", "Table", "Leader", "", ">Requests/s"], rows) : nothing(`No range${fleet.cells.every((c) => c.load) ? "" : " that reports"} has been busy in the last few seconds.`));
 }

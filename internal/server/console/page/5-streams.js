@@ -13,22 +13,29 @@ function showStreams(fleet) {
   show("streams", title, h("div.scroll", h("table.matrix", { class: names.length > roomyCells && "dense" },
     h("thead", h("tr", h("th", "Home"), names.map((name) => h("th.standby", h("span", name))),
       h("th.right", "Worst lag"), h("th.right", "Could lose"), h("th.right", "Its load"))),
-    h("tbody", names.map((name) => homeRow(name, names, homes.get(name) ?? [], forecasts.get(name)))))),
+    h("tbody", names.map((name) => homeRow(name, names, homes.get(name) ?? [], forecasts.get(name), failoversOf(fleet, name)))))),
     h("p.footnote", "The loss is a bound: the lag, and the time for which a home that is cut off could still take writes."));
 }
 
-function homeRow(home, names, streams, forecast) {
+// failoversOf returns nothing unless a cell is failed over now.
+const failoversOf = (fleet, name) =>
+  fleet.cells.some((c) => c.name === name && c.duty === "failed") && (fleet.failovers ?? []).filter((f) => f.cell === name);
+
+function homeRow(home, names, streams, forecast, failovers) {
   const [tone, words] = roomWords[forecast?.room] ?? [];
   return h("tr", { "data-home": home }, h("td", link({ cell: home }, home)),
     names.map((name) => h("td.standby", lagSquare(streams.find((s) => s.standby === name)))),
     h("td.right", streams.length > 0 && duration(worst(streams.map((s) => s.lag_ms)))),
-    h("td.right.loss", lossOf(streams, forecast?.stranded_spans)),
+    h("td.right.loss", lossOf(streams, forecast?.stranded_spans, failovers)),
     h("td.right", { class: tone, title: forecast?.why }, words));
 }
 
 // A healthy loss is some seconds, for the lease, so its colour is that of the lag.
-function lossOf(streams, stranded) {
+function lossOf(streams, stranded, failovers) {
   if (stranded) return h("b.bad", plural(stranded, "whole span"));
+  if (streams.length === 0 && failovers) {
+    return h("span.warn", "failed over", failovers.length > 0 && `; possible loss ${duration(worst(failovers.map((f) => f.possible_loss_ms)))}`);
+  }
   if (streams.length === 0) return h("span.faint", "nothing");
   const loss = worst(streams.map((s) => s.possible_loss_ms)), tone = lagTone(worst(streams.map((s) => s.lag_ms)));
   return [h("b", { class: tone !== "good" && tone }, duration(loss)), loss != null && h("span.faint", " of writes")];

@@ -32,12 +32,15 @@ function jobDetail(name, chosen, { value: job, error } = {}) {
     outputOf(job)];
 }
 
-const quoted = (word) => (/^[\w./=:@-]+$/.test(word) ? word : `'${word}'`);
+// quoted is for a POSIX shell, which would take a first word with a = for an assignment.
+const quoted = (word, i) => ((i === 0 ? /^[\w./:@-]+$/ : /^[\w./=:@-]+$/).test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
 function outputOf({ lines, unread, unasked, restricted }) {
   const line = (l) => h("div", { class: l.stream === "stderr" && "warn" }, h("span.faint", `${clock(l.time)} [${l.task}] `), l.text);
+  const absence = restricted ? "The output is hidden." : unread ? "The output cannot be read now."
+    : unasked > 0 ? "The nodes that were asked have no output." : "Nothing has been printed.";
   return h("div",
-    h("div.output", h("div", lines?.length > 0 ? lines.map(line) : h("span.faint", "Nothing has been printed."))),
+    h("div.output", h("div", lines?.length > 0 ? lines.map(line) : h("span.faint", absence))),
     warning(restricted && "This job may use tables that your token may not, so its command and output are hidden."),
     warning(unread && `No answer from ${unread.join(", ")}, so what was printed there is missing.`),
     unasked > 0 && nothing(`${plural(unasked, "more node")} ran this job. Choose a task to see its own output.`));

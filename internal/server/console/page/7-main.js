@@ -77,8 +77,17 @@ function drawFleet(edition) {
 function showContact() {
   const silence = Date.now() - heard, stale = signedIn && silence > staleAfter;
   document.body.classList.toggle("stale", stale);
-  show("contact", stale ? badge("bad", `No news for ${duration(silence)}. Any node serves this page: see cellstone endpoints.`)
+  show("contact", stale ? badge("bad", `No news for ${duration(silence)}. Any node serves this page: `, otherNodes(latest.fleet?.value))
     : latest.fleet && h("span.faint", `live at ${clock(latest.fleet.at)}`));
+}
+
+// otherNodes links to a few nodes that were live, one in each cell, or in each domain if there is only one cell. The links
+// hold no token, because an address may have passed to another machine.
+function otherNodes(fleet) {
+  const live = fleet ? allNodes(fleet).filter((n) => n.state === "live" && n.addr !== location.host) : [];
+  const apart = groups(live, (n) => (fleet.directory ? n.cell : n.domain)).map(([, [first]]) => first).slice(0, 4);
+  if (apart.length === 0) return "see cellstone endpoints.";
+  return apart.map((n, i) => [i > 0 && ", ", h("a", { href: `${location.protocol}//${n.addr}/console` }, n.name)]);
 }
 
 function jobFeed() {

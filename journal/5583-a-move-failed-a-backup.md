@@ -1,0 +1,13 @@
+# A move failed a backup
+
+**Found.** A review of the project's records noted that any move of a span, even one that the directory makes by itself, failed a running backup. An existing test required just that.
+
+**Cause.** A cut lives in the ranges of one home, and ends with its epoch.
+
+**Fix.** The backup takes a later cut and reads again, as it did for a new table. Each round needs an epoch to have changed, so the rounds end when the moves do, or at `--timeout`. After a failover or an adoption it still fails, because a later cut could lack writes that were acknowledged before the command began. The retry for a new table had that hole, and now has the same check.
+
+**Rejected.** Holding moves during a backup would let a backup of hours block a drain. Carrying the cut and its kept rows to the new home would save the reading that is repeated, but changes what streams carry.
+
+**Test.** `TestABackupOutlastsMovesButNotALossOfWrites`. `TestBackupsGoBetweenACellAndAFleet` now restores a backup that was made across a drain.
+
+**Cost.** What was read before the move is read again.
