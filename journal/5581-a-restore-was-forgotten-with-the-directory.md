@@ -1,13 +1,26 @@
-# A restore was forgotten with the directory (tools-4)
+# A restore was forgotten with the directory
 
-**Found.** An independent test of the operator's tools interrupted a restore and replaced the directory. The repeat was refused with `table_not_empty`, at 9 keys of 80.
+- Bug: tools-4
+- Status: fixed
+- Found by: an independent test of the operator's tools
+- Tests: `TestTheRecordOfARestoreOutlivesTheDirectorysDisks` and `TestARestoreBeginsOnlyOnceACellHasItsRecord`
 
-**Cause.** The claim was a row in the directory's metadata range, and cells give a new directory back only the map.
+## How it showed
 
-**Fix.** The claim is now `fleet.Map.Restores`. Its begin and its end are answered only once a cell has stored the map, since a forgotten end would let a later repeat bring back deleted keys. The record counts the restores that have ended, and the count outranks the era in a merge, so a restored directory can end a claim without overruling a later one. A new directory does not answer for it until the cells have had time to report. A cell that stands alone keeps its rows, and a fleet reads the old row until its map has a record.
+The test interrupted a restore and replaced the directory. The repeat was refused with `table_not_empty`, at 9 keys of 80.
 
-**Rejected.** A copy of the row in every cell would need its own rules for silent and restored cells, which the map has already.
+## The cause
 
-**Test.** `TestTheRecordOfARestoreOutlivesTheDirectorysDisks` and `TestARestoreBeginsOnlyOnceACellHasItsRecord`.
+The claim was a row in the directory's metadata range, and cells give a new directory back only the map.
 
-**Cost.** A new restore is refused with `unconfirmed` while a restarted directory waits for a cell. Its begin and its end each take two more round trips to a cell.
+## The fix
+
+The claim is now `fleet.Map.Restores`. Its begin and its end are answered only once a cell has stored the map, since a forgotten end would let a later repeat bring back deleted keys. The record counts the restores that have ended, and the count outranks the era in a merge, so a restored directory can end a claim without overruling a later one. A new directory does not answer for it until the cells have had time to report. A cell that stands alone keeps its rows, and a fleet reads the old row until its map has a record.
+
+## What was rejected
+
+A copy of the row in every cell would need its own rules for silent and restored cells, which the map has already.
+
+## The cost
+
+A new restore is refused with `unconfirmed` while a restarted directory waits for a cell. Its begin and its end each take two more round trips to a cell.

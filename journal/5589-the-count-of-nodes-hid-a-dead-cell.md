@@ -1,11 +1,22 @@
-# The count of nodes hid a dead cell (console-1)
+# The count of nodes hid a dead cell
 
-**Found.** An independent test of the console saw "17 of 17 live" beside a dead cell.
+- Bug: console-1
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestTheCountOfNodesDoesNotHideADeadCell`
 
-**Cause.** Status lists a silent cell's nodes only if the asked node remembers them.
+## How it showed
 
-**Fix.** The figure names the cells that it does not count. The list of hot ranges likewise speaks only for the cells that report.
+The test saw "17 of 17 live" beside a dead cell.
 
-**Test.** `TestTheCountOfNodesDoesNotHideADeadCell`.
+## The cause
 
-**Cost.** None.
+Status lists a silent cell's nodes only if the asked node remembers them.
+
+## The fix
+
+The figure names the cells that it does not count. The list of hot ranges likewise speaks only for the cells that report.
+
+## The cost
+
+None.

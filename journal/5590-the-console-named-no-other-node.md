@@ -1,11 +1,22 @@
-# The console named no other node (console-2)
+# The console named no other node
 
-**Found.** An independent test of the console killed the node that served the page, and had no way on.
+- Bug: console-2
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestThePageNamesAnotherNodeWhenItsOwnIsSilent`
 
-**Cause.** The notice only named a command.
+## How it showed
 
-**Fix.** It links to up to four nodes that were live, in different cells or domains. The links hold no token, since an address may have passed to another machine.
+The test killed the node that served the page, and had no way on.
 
-**Test.** `TestThePageNamesAnotherNodeWhenItsOwnIsSilent`.
+## The cause
 
-**Cost.** None.
+The notice only named a command.
+
+## The fix
+
+It links to up to four nodes that were live, in different cells or domains. The links hold no token, since an address may have passed to another machine.
+
+## The cost
+
+None.

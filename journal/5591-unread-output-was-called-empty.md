@@ -1,11 +1,22 @@
-# Unread output was called empty (console-3)
+# Unread output was called empty
 
-**Found.** An independent test of the console saw "Nothing has been printed" for a job in a silent cell.
+- Bug: console-3
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestOutputThatCannotBeReadIsNotCalledEmpty`
 
-**Cause.** The page went only by the number of lines, and the feed dropped the job's silent cells.
+## How it showed
 
-**Fix.** The feed names those cells, and the page says so if the output is unread, hidden or only partly asked for.
+The test saw "Nothing has been printed" for a job in a silent cell.
 
-**Test.** `TestOutputThatCannotBeReadIsNotCalledEmpty`.
+## The cause
 
-**Cost.** None.
+The page went only by the number of lines, and the feed dropped the job's silent cells.
+
+## The fix
+
+The feed names those cells, and the page says so if the output is unread, hidden or only partly asked for.
+
+## The cost
+
+None.

@@ -1,11 +1,22 @@
-# The lag chart hid an outage (console-4)
+# The lag chart hid an outage
 
-**Found.** An independent test of the console watched the chart through a cell's outage, which did not show.
+- Bug: console-4
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestTheLagChartShowsAnOutage`
 
-**Cause.** One unknown lag dropped the whole sample.
+## How it showed
 
-**Fix.** Such a sample has the worst known lag as a lower bound, and is shaded.
+The test watched the chart through a cell's outage, which did not show.
 
-**Test.** `TestTheLagChartShowsAnOutage`.
+## The cause
 
-**Cost.** None.
+One unknown lag dropped the whole sample.
+
+## The fix
+
+Such a sample has the worst known lag as a lower bound, and is shaded.
+
+## The cost
+
+None.

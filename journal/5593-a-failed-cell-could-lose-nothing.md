@@ -1,11 +1,22 @@
-# A failed cell could lose nothing (console-6)
+# A failed cell could lose nothing
 
-**Found.** An independent test of the console saw "Could lose: nothing" for a cell that was failed over.
+- Bug: console-6
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestAFailedOverCellIsNotSaidToLoseNothing`
 
-**Cause.** No stream was taken for no loss.
+## How it showed
 
-**Fix.** The row gives the possible loss from the failover's record.
+The test saw "Could lose: nothing" for a cell that was failed over.
 
-**Test.** `TestAFailedOverCellIsNotSaidToLoseNothing`.
+## The cause
 
-**Cost.** None.
+No stream was taken for no loss.
+
+## The fix
+
+The row gives the possible loss from the failover's record.
+
+## The cost
+
+None.

@@ -1,11 +1,22 @@
-# A command was quoted wrongly (console-7)
+# A command was quoted wrongly
 
-**Found.** An independent test of the console pasted a job's command into a shell, and got another command.
+- Bug: console-7
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestAJobsCommandCanBePastedIntoAShell`
 
-**Cause.** A `'` was not escaped. The page also collapsed spaces, and left a first word with `=` to be taken for an assignment.
+## How it showed
 
-**Fix.** All three are quoted or kept.
+The test pasted a job's command into a shell, and got another command.
 
-**Test.** `TestAJobsCommandCanBePastedIntoAShell`.
+## The cause
 
-**Cost.** None.
+A `'` was not escaped. The page also collapsed spaces, and left a first word with `=` to be taken for an assignment.
+
+## The fix
+
+All three are quoted or kept.
+
+## The cost
+
+None.

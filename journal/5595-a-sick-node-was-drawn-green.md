@@ -1,11 +1,22 @@
-# A sick node was drawn green (console-8)
+# A sick node was drawn green
 
-**Found.** An independent test of the console filled a node's disk, and saw no change.
+- Bug: console-8
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestASickOrFullNodeLooksUnlikeAHealthyOne`
 
-**Cause.** The square went only by the node's state.
+## How it showed
 
-**Fix.** A live node that is sick, stuck, nearly full, restarting or without a certificate is an amber triangle. All but sickness come from the status's problems, of which a cell lists only so many of each kind.
+The test filled a node's disk, and saw no change.
 
-**Test.** `TestASickOrFullNodeLooksUnlikeAHealthyOne`.
+## The cause
 
-**Cost.** None.
+The square went only by the node's state.
+
+## The fix
+
+A live node that is sick, stuck, nearly full, restarting or without a certificate is an amber triangle. All but sickness come from the status's problems, of which a cell lists only so many of each kind.
+
+## The cost
+
+None.

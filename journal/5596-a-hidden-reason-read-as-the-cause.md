@@ -1,11 +1,22 @@
-# A hidden reason read as the cause (console-9)
+# A hidden reason read as the cause
 
-**Found.** An independent test of the console saw "cannot run (restricted)" with a token that lacked the job's rights.
+- Bug: console-9
+- Status: fixed
+- Found by: an independent test of the console
+- Tests: `TestAHiddenReasonDoesNotReadAsTheCause`
 
-**Cause.** The mark for what was left out was a word that could be a reason.
+## How it showed
 
-**Fix.** It now says that the details are hidden from this token.
+The test saw "cannot run (restricted)" with a token that lacked the job's rights.
 
-**Test.** `TestAHiddenReasonDoesNotReadAsTheCause`.
+## The cause
 
-**Cost.** None.
+The mark for what was left out was a word that could be a reason.
+
+## The fix
+
+It now says that the details are hidden from this token.
+
+## The cost
+
+None.
