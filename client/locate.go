@@ -97,6 +97,9 @@ func (q *routeQuery) noteAnswer(n *node, code kv.Code) {
 
 // run asks any node about the table. It then calls step, which may ask more nodes, until step is satisfied.
 func (q *routeQuery) run(ctx context.Context, step func([]target, time.Time) (done bool)) ([]Range, error) {
+	if err := checkNames(q.lookup.table.name, ""); err != nil {
+		return nil, err
+	}
 	r := q.router
 	var ranges []Range
 	err := r.poll(ctx, q.news, func(now time.Time) (done bool, err error) {

@@ -229,6 +229,17 @@ func TestUnknownTable(t *testing.T) {
 	})
 }
 
+func TestAnOverlongNameIsInvalidWithoutAnyNode(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.kill("a")
+		c, long := f.client(Config{Addrs: []string{"a"}}), strings.Repeat("x", 100_000)
+		wantError(t, errOf(c.Table(long).Get(t.Context(), "k")), ErrInvalid, "unknown_table")
+		wantError(t, errOf(c.Table("default").Get(t.Context(), "k", InCell(long))), ErrInvalid, "unknown_cell")
+		_, err := c.Table(long).Ranges(t.Context())
+		wantError(t, err, ErrInvalid, "unknown_table")
+	})
+}
+
 func TestDial(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		dial := func(addrs ...string) error {

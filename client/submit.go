@@ -61,6 +61,9 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	if err := check(ctx, &cmd, options); err != nil {
 		return nil, err
 	}
+	if err := checkNames(t.name, options.cell); err != nil {
+		return nil, err
+	}
 	r := t.router
 	position := cmd.Position()
 	q := t.queueFor(options, position)
@@ -102,6 +105,20 @@ func check(ctx context.Context, cmd *kv.Command, options *requestOptions) error 
 	}
 	if err := ctx.Err(); err != nil {
 		return refusedByContext(err)
+	}
+	return nil
+}
+
+// maxNameSize is far more than any table's or cell's name has, and far less than a node takes in one lookup.
+const maxNameSize = 1024
+
+// checkNames keeps a name from the nodes if they would end the connection for it, and so fail other calls too.
+func checkNames(table, cell string) error {
+	switch {
+	case len(table) > maxNameSize:
+		return &Error{Outcome: ErrInvalid, Code: kv.UnknownTable.String(), Message: "no table has so long a name"}
+	case len(cell) > maxNameSize:
+		return &Error{Outcome: ErrInvalid, Code: "unknown_cell", Message: "no cell has so long a name"}
 	}
 	return nil
 }

@@ -924,8 +924,10 @@ type AddRequest struct {
 	KeyBytes  []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	RequestId string                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Condition *Condition             `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
-	// JSON must give it. gRPC cannot tell 0 from unset, and so refuses 0 with a min or a max.
+	// JSON must give it. gRPC cannot tell 0 from unset, and so refuses 0 with a min or a max, unless allow_zero is set.
 	By int64 `protobuf:"zigzag64,6,opt,name=by,proto3" json:"by,omitempty"`
+	// A by of 0 is meant, and was not left out.
+	AllowZero bool `protobuf:"varint,10,opt,name=allow_zero,json=allowZero,proto3" json:"allow_zero,omitempty"`
 	// The add is not applied if the sum would be outside these.
 	Min *int64 `protobuf:"zigzag64,7,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max *int64 `protobuf:"zigzag64,8,opt,name=max,proto3,oneof" json:"max,omitempty"`
@@ -1007,6 +1009,13 @@ func (x *AddRequest) GetBy() int64 {
 		return x.By
 	}
 	return 0
+}
+
+func (x *AddRequest) GetAllowZero() bool {
+	if x != nil {
+		return x.AllowZero
+	}
+	return false
 }
 
 func (x *AddRequest) GetMin() int64 {
@@ -1825,7 +1834,7 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x06_valueB\x0e\n" +
 	"\f_value_bytesB\n" +
 	"\n" +
-	"\b_version\"\xd7\x02\n" +
+	"\b_version\"\xf6\x02\n" +
 	"\n" +
 	"AddRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1834,7 +1843,10 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x125\n" +
 	"\tcondition\x18\x05 \x01(\v2\x17.cellstone.v1.ConditionR\tcondition\x12\x0e\n" +
-	"\x02by\x18\x06 \x01(\x12R\x02by\x12\x15\n" +
+	"\x02by\x18\x06 \x01(\x12R\x02by\x12\x1d\n" +
+	"\n" +
+	"allow_zero\x18\n" +
+	" \x01(\bR\tallowZero\x12\x15\n" +
 	"\x03min\x18\a \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\b \x01(\x12H\x01R\x03max\x88\x01\x01\x12+\n" +
 	"\x03ttl\x18\t \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1f\n" +

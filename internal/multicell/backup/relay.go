@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,9 @@ func (r *Relay) Node(ctx context.Context) (adminapi.Client, error) {
 	if r.found.IsZero() || r.failed && time.Since(r.found) > time.Second {
 		ctx, cancel := context.WithTimeout(ctx, findTimeout)
 		defer cancel()
+		// A node that is well may still have no link to some cell, so the search starts at the next address.
+		next := slices.Index(r.finder.Addrs, r.node.Addr) + 1
+		r.finder.Addrs = slices.Concat(r.finder.Addrs[next:], r.finder.Addrs[:next])
 		node, _, err := r.finder.Find(ctx)
 		if err != nil {
 			return node, err

@@ -9,7 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -138,6 +140,7 @@ func TestAnAmountOfZero(t *testing.T) {
 	}
 	for add, want := range map[*pb.AddRequest]codes.Code{
 		{Key: "k"}: codes.OK, {Key: "k", Min: new(int64(0))}: codes.InvalidArgument, {Key: "k", Max: new(int64(5))}: codes.InvalidArgument,
+		{Key: "k", Min: new(int64(0)), AllowZero: true}: codes.OK,
 	} {
 		alone := d.grpc.Invoke(t.Context(), cellstonev1connect.StoreServiceAddProcedure, add, new(pb.AddResponse))
 		txn := &pb.TxnRequest{Ops: []*pb.Op{{Kind: &pb.Op_Add{Add: add}}}}
@@ -173,5 +176,21 @@ func TestAReplyHasAValueJustWhenItReportsOne(t *testing.T) {
 		if got["value"] != tc.want || got["version"] != "5" {
 			t.Errorf("%s %s, answered %v: got %v, want the value %#v", tc.method, tc.request, tc.code, got, tc.want)
 		}
+	}
+}
+
+func TestAMessageThatCannotBeDecodedHasAnOutcomeAndACode(t *testing.T) {
+	d := openListener(t, kv.Result{})
+	for _, body := range []string{`{"key":`, `{"key":"k","by":1,"mni":0}`, `{"key":"k","by":null}`, "{\"\xff\":1}", ``} {
+		resp, got := d.post(t, "Add", body)
+		if resp.StatusCode != http.StatusBadRequest || resp.Header.Get("Cellstone-Outcome") != "invalid" || resp.Header.Get("Cellstone-Code") != "bad_request" {
+			t.Errorf("%q gave %s, %v and %v", body, resp.Status, resp.Header, got)
+		}
+	}
+	var trailer metadata.MD
+	add := &pb.AddRequest{Key: "k", Min: new(int64(0))}
+	err := d.grpc.Invoke(t.Context(), cellstonev1connect.StoreServiceAddProcedure, add, new(pb.AddResponse), grpc.Trailer(&trailer))
+	if !slices.Equal(trailer.Get("Cellstone-Outcome"), []string{"invalid"}) || len(d.received()) > 0 {
+		t.Errorf("gRPC gave %v and %v, and the node received %v", err, trailer, d.received())
 	}
 }

@@ -6,6 +6,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,9 +49,9 @@ func New(c *client.Client, budget *fairshare.Budget, traffic *stats.Meter) (path
 	path, h = cellstonev1connect.NewStoreServiceHandler(service{c, traffic},
 		connect.WithReadMaxBytes(maxMessageSize),
 		connect.WithCompressMinBytes(4<<10),
-		connect.WithCodec(boundedProto{}),
-		connect.WithCodec(strictJSON{"json"}),
-		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
+		connect.WithCodec(deferringCodec{boundedProto{}}),
+		connect.WithCodec(deferringCodec{strictJSON{"json"}}),
+		connect.WithCodec(deferringCodec{strictJSON{"json; charset=utf-8"}}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(guard)),
 	)
 	return path, admit(budget, traffic, h)
@@ -69,7 +70,7 @@ func Reflection() map[string]http.Handler {
 // guard wraps every call.
 func guard(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := rejectUnknownFields(req.Any()); err != nil {
+		if err := cmp.Or(rejectUndecodable(req.Any()), rejectUnknownFields(req.Any())); err != nil {
 			return nil, toStatus(err)
 		}
 		if req.HTTPMethod() == http.MethodPost && len(req.Peer().Query) > 0 {
@@ -157,7 +158,7 @@ func messageOf(failure client.Error) string {
 func shortened(message string) string {
 	const longest = 1500 // Escaping can triple it, and some libraries take only 8 KiB.
 	if len(message) <= longest {
-		return message
+		return strings.ToValidUTF8(message, "")
 	}
 	return strings.ToValidUTF8(message[:longest], "") + "..."
 }
