@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -397,4 +398,11 @@ func TestABackupOutlastsMovesButNotALossOfWrites(t *testing.T) {
 	must(t, err) // So the first has left the folder empty, too.
 	_, err = Verify(t.Context(), dir, quiet)
 	must(t, err)
+}
+
+func TestAnElectionInTheDirectoryIsWaitedOut(t *testing.T) {
+	err := actor.ParseReply(actor.CellLeader(fleet.DirectoryCell), kv.Result{Code: kv.NoQuorum}, nil)
+	if isFinal(err) {
+		t.Errorf("a backup or a restore gives up on %v", err)
+	}
 }

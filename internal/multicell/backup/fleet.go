@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -160,7 +161,7 @@ func isFinal(err error) bool {
 		return false
 	}
 	switch failure.Code {
-	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoController, adminapi.CodeNoDirectory, adminapi.CodeOverloaded:
+	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoController, adminapi.CodeNoDirectory, adminapi.CodeOverloaded, actor.CodeUnreachable:
 		return false
 	}
 	return true

@@ -79,6 +79,9 @@ func CallCommand(to Address, method string, body any) kv.Command {
 	return kv.Internal(kv.Call, to.Table, to.Position, encode(request{Method: method, Body: encode(body)}))
 }
 
+// CodeUnreachable is the error of a call that its actor did not answer.
+const CodeUnreachable = "unreachable"
+
 // ParseReply decodes the result of a CallCommand.
 func ParseReply(to Address, result kv.Result, reply any) error {
 	if result.Code != kv.OK || len(result.Items) != 1 {
@@ -86,7 +89,7 @@ func ParseReply(to Address, result kv.Result, reply any) error {
 		if result.Code.Outcome() == kv.Refused {
 			kind = adminapi.Refused
 		}
-		return adminapi.Errorf(kind, "unreachable", "%s did not answer: %v", to.Cell, result.Code)
+		return adminapi.Errorf(kind, CodeUnreachable, "%s did not answer: %v", to.Cell, result.Code)
 	}
 	var r response
 	err := json.Unmarshal(result.Items[0].Value, &r)
