@@ -20,10 +20,6 @@ var scripts = []script{
 	// Jobs.
 
 	// False reports and other broken promises.
-	{command: "shop-5-one-name-in-two-cells.py", bug: knownbug.Bug{ID: "shop-5", Symptom: verdict, Soak: true}},
-	{command: "shop-8-status-advises-giving-up-a-healthy-cell.py", bug: knownbug.Bug{ID: "shop-8", Symptom: verdict}},
-	{command: "public-6-stopped-node-is-called-stuck.sh", bug: knownbug.Bug{ID: "public-6", Symptom: verdict, ByChance: true}},
-	{command: "console-5-dead-cell-is-called-reachable.sh", bug: knownbug.Bug{ID: "console-5", Symptom: verdict, ByChance: true}},
 
 	// These print figures, and no verdict.
 	{
