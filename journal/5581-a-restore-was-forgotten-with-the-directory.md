@@ -24,3 +24,8 @@ A copy of the row in every cell would need its own rules for silent and restored
 ## The cost
 
 A new restore is refused with `unconfirmed` while a restarted directory waits for a cell. Its begin and its end each take two more round trips to a cell.
+
+## A mistake on the way
+
+Calls to the directory are refused as `unreachable` during its elections, where reads of the row had been `not_ready`, and the command took that for final. It now waits (`TestAnElectionInTheDirectoryIsWaitedOut`).
+We found that by reading, after `TestBackupsGoBetweenACellAndAFleet` had failed twice with the race detector on two cores. There its 18 nodes starve the directory, which had about 90 terms in one run. In the other, `create-table` gave up after 2 minutes.
