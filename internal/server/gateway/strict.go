@@ -86,7 +86,9 @@ func rejectGaps(written any, isAdd bool) error {
 // rejectGuardedAddOfNothing is for the binary encoding, in which an amount of 0 cannot be told from none. A plain add of 0
 // has its uses, but with a guard it would answer that stock was taken when none was.
 func rejectGuardedAddOfNothing(message any) error {
-	if hasAdd(message, func(add *pb.AddRequest) bool { return add.By == 0 && !add.AllowZero && (add.Min != nil || add.Max != nil) }) {
+	if hasAdd(message, func(add *pb.AddRequest) bool {
+		return add.By == 0 && !add.AllowZero && (add.Min != nil || add.Max != nil)
+	}) {
 		return errors.New("an add with a min or a max needs a by that is not 0, or allow_zero, because gRPC cannot tell 0 from none")
 	}
 	return nil
