@@ -370,7 +370,7 @@ func TestARestoreFindsAKeyThatComesAfterManyDeletedOnes(t *testing.T) {
 // A movingFleet has one span, which gets a new epoch at each of the first reads, and so loses the cut.
 type movingFleet struct {
 	growingFleet
-	moves, epoch fleet.Epoch
+	moves, epoch uint64
 	dropsWrites  bool
 }
 

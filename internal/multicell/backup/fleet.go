@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -56,8 +55,8 @@ type Part struct {
 	Cell   string          `json:"cell"`
 	Bounds keyspace.Bounds `json:"bounds"`
 
-	Epoch     fleet.Epoch `json:"epoch,omitempty"`
-	LossEpoch fleet.Epoch `json:"loss_epoch,omitempty"` // See fleet.Span.LossEpoch.
+	Epoch     uint64 `json:"epoch,omitempty"`
+	LossEpoch uint64 `json:"loss_epoch,omitempty"` // See fleet.Span.LossEpoch.
 
 	StandbyFailed bool `json:"standby_failed,omitempty"`  // Its standby is in a cell that has been failed over.
 	NoStandbyCell bool `json:"no_standby_cell,omitempty"` // It has no standby, and no cell may hold one.

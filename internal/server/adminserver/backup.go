@@ -84,7 +84,7 @@ func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	var asking sync.WaitGroup
 	for i, s := range spans {
 		whole := backup.Part{Table: s.Table, Cell: s.Home.Cell, Bounds: s.Bounds(s.Home), NoStandbyCell: slices.Contains(lone, s.ID)}
-		whole.Epoch, whole.LossEpoch = s.Epoch, s.LossEpoch
+		whole.Epoch, whole.LossEpoch = uint64(s.Epoch), uint64(s.LossEpoch)
 		if s.Standby != nil {
 			c, _ := m.Cell(s.Standby.Cell)
 			whole.StandbyFailed = c.Duty == fleet.Failed
