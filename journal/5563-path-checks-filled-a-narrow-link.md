@@ -16,7 +16,9 @@ The handshakes shared the link, so hardly any ended within its 5 s. A check that
 
 ## The fix
 
-A node checks at most two nodes of a cell at once. Once a dial has taken a second, it makes one check at a time, 5 s apart, and gives every dial longer. So a slow direct dial usually ends before any relay is tried.
+A node checks at most two nodes of a cell at once. Once a dial has taken a second, it makes one check at a time, 5 s apart, and gives its dials longer. So a slow direct dial usually ends before any relay is tried.
+
+A connection's own dial now has 10 s. At first it had that long only after a slow dial had succeeded. The new test then failed in 5 runs of 10, because the first dials could all time out together. The table is from that first version.
 
 | An idle fleet of two cells, 150 kbit/s, one run each | Before | After |
 | --- | --- | --- |

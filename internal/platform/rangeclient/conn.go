@@ -15,7 +15,12 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
-const connectTimeout = 5 * time.Second
+const (
+	connectTimeout = 5 * time.Second // For a path check, which holds up others.
+
+	// slowConnectTimeout is for a link's own dial. On a saturated link, a new handshake would be no quicker than the one given up.
+	slowConnectTimeout = 2 * connectTimeout
+)
 
 // connect returns a line's link, which may still be dialling. It returns nil if
 // the last one failed a moment ago.
@@ -29,7 +34,7 @@ func (o *cellConn) connect(l line, now time.Time) *link {
 	}
 	maps.DeleteFunc(o.links, func(_ line, k *link) bool { return !k.failed.IsZero() && now.Sub(k.failed) >= redialPause })
 	ctx, k := o.newLink(l)
-	go o.run(ctx, k, o.hello(), connectTimeout+o.checks.slowness(now))
+	go o.run(ctx, k, o.hello())
 	return k
 }
 
@@ -52,8 +57,8 @@ func (o *cellConn) hello() wire.Hello {
 }
 
 // run ends when the link is hung up, or the range client's context ends.
-func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello, dialTimeout time.Duration) {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello) {
+	dialCtx, cancel := context.WithTimeout(ctx, slowConnectTimeout)
 	conn, err := o.dial(dialCtx, k.addr, hello)
 	cancel()
 	if err != nil {
