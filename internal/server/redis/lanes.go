@@ -102,10 +102,11 @@ func nextBatch(waiting []*unit, reads readHistory) (next batch, rest []*unit) {
 	var passed []*unit
 	steps, bytes := 0, 0
 	var uses use
+	mayMix := len(waiting) > backedUp && reads.allSmall()
 	for _, u := range waiting {
 		use := u.use()
 		mixes := use != 0 && uses&^use != 0
-		if len(next) > 0 && !u.mayJoin(next[len(next)-1]) || mixes && (u.mayRunLater() || !reads.allSmall()) {
+		if len(next) > 0 && !u.mayJoin(next[len(next)-1]) || mixes && (u.mayRunLater() || !mayMix) {
 			if !u.mayRunLater() || len(passed) == maxPassed {
 				break
 			}

@@ -3,14 +3,14 @@ package redis
 // A range stores its whole answer to a request that writes, in case the request is repeated. So a GET that shared a
 // batch with a write would put its value on every disk. Such units go in batches of their own.
 //
-// A pipeline that alternates between the two would then take a round trip for each command. It may mix them once its lane
-// has read only small values for a while.
+// Pipelines that alternate between the two would then take a round trip for each command, and all of a tag's clients would
+// wait for those. So a lane that is backed up mixes what it cannot pass over, unless it has read a large value.
 
 const (
-	smallValue = 256 // About what the write adds to the disk itself.
+	// largeValue is where a round trip for each read costs about as much as storing the values would.
+	largeValue = 32 << 10
 
-	// smallBatches is more than a pipeline that serves one page has. Those come again and again, each to an empty lane.
-	smallBatches = 8
+	backedUp = 8 // Units that wait in one lane.
 )
 
 // A use is what a direct unit does, or zero if it may go with either kind.
@@ -38,14 +38,13 @@ func (u *unit) use() (found use) {
 
 // A readHistory is what a lane's batches have read since it was last empty.
 type readHistory struct {
-	batches int
-	large   bool
+	any, large bool
 }
 
 // note takes the size of the largest value that a batch has read.
 func (h *readHistory) note(size int) {
-	h.batches++
-	h.large = h.large || size > smallValue
+	h.any = true
+	h.large = h.large || size > largeValue
 }
 
-func (h readHistory) allSmall() bool { return h.batches >= smallBatches && !h.large }
+func (h readHistory) allSmall() bool { return h.any && !h.large }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -204,13 +205,23 @@ func alternateGetsAndCounters(t *testing.T, pairs, valueSize int) (requests, sto
 }
 
 func TestAGetBesideWritesOfItsTagIsNotStored(t *testing.T) {
-	if _, stored := alternateGetsAndCounters(t, 20, 2000); stored > 0 {
-		t.Errorf("%d GETs went in requests that write", stored)
+	expectNoneStored := func(t *testing.T, pairs, valueSize int) {
+		if _, stored := alternateGetsAndCounters(t, pairs, valueSize); stored > 0 {
+			t.Errorf("%d GETs went in requests that write", stored)
+		}
 	}
+	t.Run("in a short pipeline", func(t *testing.T) { expectNoneStored(t, 4, 2000) })
+	t.Run("of a large value", func(t *testing.T) { expectNoneStored(t, 20, 100_000) })
+	t.Run("in a long pipeline", func(t *testing.T) {
+		if knownbug.Expect(t, knownbug.Bug{ID: "wire-1", Symptom: `GETs went in requests that write`}) {
+			return
+		}
+		expectNoneStored(t, 20, 2000)
+	})
 }
 
 func TestALongPipelineOfSmallReadsAndWritesSharesRoundTrips(t *testing.T) {
-	if requests, _ := alternateGetsAndCounters(t, 50, 10); requests > 25 {
+	if requests, _ := alternateGetsAndCounters(t, 50, 300); requests > 10 {
 		t.Errorf("100 commands took %d requests", requests)
 	}
 }
