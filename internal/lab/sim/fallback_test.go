@@ -113,13 +113,6 @@ func TestStoryAJobOutlivesAHomeThatHasGoneOnWithoutItsStandby(t *testing.T) {
 			sc.mustFailOverAtAnyCost(sc.standby)
 			sc.wait(20 * time.Second)
 		},
-		"although the standby was back for a while": func(sc *scene) {
-			sc.mustFailOverAtAnyCost(sc.standby)
-			sc.standby.each((*machine).start)
-			sc.wait(30 * time.Second)
-			sc.standby.each((*machine).cutPower)
-			sc.wait(20 * time.Second)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, service *jobcheck.Order) {

@@ -191,9 +191,7 @@ func TestAStandbyThatFollowsAgainCountsBeforeItsFailback(t *testing.T) {
 		fault(home, standby)
 		w.run(time.Minute)
 		for _, old := range before {
-			s := w.span(old.ID)
-			kept := s.Standby != nil || standby.down && s.System() && heir(s) == old.Standby.Copy // The jobs keep it as their fallback.
-			if s.Home == old.Home && (!kept || s.Epoch != old.Epoch) {
+			if s := w.span(old.ID); s.Home == old.Home && (s.Standby == nil || s.Epoch != old.Epoch) {
 				t.Errorf("%s: with no command, a span of %s went on without its standby: %+v", name, s.Table, s)
 			}
 		}

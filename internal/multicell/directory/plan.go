@@ -74,7 +74,7 @@ func (d *draft) laggard(s fleet.Span) string {
 	if !d.account(s, s.Home.Cell).Enacted {
 		return s.Home.Cell
 	}
-	if s.Standby != nil && !d.Notes[s.ID].Condemned && !d.account(s, s.Standby.Cell).Enacted && !d.holdsUpJobs(s) {
+	if s.Standby != nil && !d.Notes[s.ID].Condemned && !d.account(s, s.Standby.Cell).Enacted {
 		return s.Standby.Cell
 	}
 	return ""

@@ -45,21 +45,10 @@ func (d *draft) abandoned(s fleet.Span) bool {
 	return s.Standby != nil && d.Notes[s.ID].Condemned && !d.live(s.Standby.Cell) && s.Phase == fleet.Serving && !backfillingAgain(s)
 }
 
-// holdsUpJobs reports whether a span of jobs has its standby in a silent cell that has been failed over, and could have
-// no other. The cell may have been back since that failover.
-func (d *draft) holdsUpJobs(s fleet.Span) bool {
-	if !s.System() || s.Standby == nil || s.Phase != fleet.Serving || backfillingAgain(s) {
-		return false
-	}
-	c, _ := d.Map.Cell(s.Standby.Cell)
-	failedOver := d.Notes[s.ID].Condemned || c.Duty == fleet.Failed && d.live(s.Home.Cell)
-	return failedOver && !d.live(c.Name) && d.silence(c.Name) >= d.pace.Silence && len(d.protectors(s)) == 0
-}
-
 // dismissStandby lets the jobs go on without a standby that nothing can replace. No job is accepted while they wait for it.
 // Its copy is kept, in case its cell returns and the home does not.
 func (d *draft) dismissStandby(s fleet.Span) {
-	if d.holdsUpJobs(s) {
+	if s.System() && d.abandoned(s) && d.silence(s.Standby.Cell) >= d.pace.Silence && len(d.protectors(s)) == 0 {
 		d.dropStandby(withFallback(keepUntilProven(s, 0)))
 	}
 }

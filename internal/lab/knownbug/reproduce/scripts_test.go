@@ -18,6 +18,7 @@ var scripts = []script{
 	// Security.
 
 	// Jobs.
+	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 
 	// False reports and other broken promises.
 
