@@ -16,3 +16,7 @@ We were wrong to think that such a copy protects the jobs as a standby does. An 
 they stayed closed, and the `cell adopt` that status advised dropped six accepted jobs. That is worse than a refusal, so the change was reverted, and the test is as it was.
 
 Another attempt must first let a restored home's jobs move to a dismissed copy. The same gap is open for a cell that stays down after its failover.
+
+## What did change
+
+Status now reports such a cell as `cell_silent`, and names the failover. `TestStatusNamesTheSecondFailoverOfACellThatHadReturned` shows that.

@@ -214,3 +214,20 @@ func TestAReportFromBeforeAFailoverKeepsNoStandby(t *testing.T) {
 		t.Errorf("the jobs still wait for the lost cell: %+v", home.homes)
 	}
 }
+
+func TestStatusNamesTheSecondFailoverOfACellThatHadReturned(t *testing.T) {
+	w, _, standby := foundPair(t, true)
+	for _, want := range []bool{true, false} { // Only after the first failover does the cell stand by again.
+		if _, err := perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: standby.name, MaxLoss: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Minute)
+		standby.down = true
+		w.run(time.Minute)
+		o, _ := perform[Overview](w, MethodOverview, nil)
+		advises := func(p adminapi.Problem) bool { return strings.Contains(p.Message, "cell failover "+standby.name) }
+		if slices.ContainsFunc(o.Problems, advises) != want {
+			t.Errorf("a failover is needed: %v; the problems are %+v", want, o.Problems)
+		}
+	}
+}
