@@ -118,3 +118,25 @@ func TestTheCountOfReopeningsOutlastsLeadersAndEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyDisksOfFormat7AreBelowTheMarkOfAnUnwrittenRange(t *testing.T) {
+	inFormat7 := func() copyRig {
+		r := newHome(t)
+		r.state.Meta.Span.LastWrite = 0
+		r.elect()
+		return r
+	}
+	check := func(r copyRig, marks ...fleet.Mark) eval.Assigned {
+		answer, _ := control[eval.Assigned](r, eval.Control{Assign: &eval.Assign{Bounds: wholeCopy, Role: firstHome, Marks: marks, AllMarks: true}})
+		return answer
+	}
+	mark := check(inFormat7()).Mark
+	restored := inFormat7()
+	restored.assign(firstHome) // The directory's marks come late.
+	if !check(restored, mark).Closure.BelowMark {
+		t.Errorf("disks from before the upgrade passed the mark %+v", mark)
+	}
+	if check(newHome(t), mark).Closure.BelowMark {
+		t.Error("a range that was never written is below its mark")
+	}
+}

@@ -22,6 +22,14 @@ func (e *Evaluator) noteLastWrite(c *Change) {
 	}
 }
 
+// beginMarking gives a range that has not been written the lowest mark. Only disks in folder format 7, which has no
+// LastWrite, are below that. They may lack any write from before the upgrade.
+func (e *Evaluator) beginMarking() {
+	if span := &e.batch.Meta.Span; span.LastWrite == 0 {
+		span.LastWrite, e.stamp = 1, true
+	}
+}
+
 // ownMark is true once the batch has committed, which is before any answer is released.
 func (e *Evaluator) ownMark() fleet.Mark {
 	span := &e.batch.Meta.Span
