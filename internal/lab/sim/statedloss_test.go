@@ -75,3 +75,24 @@ func TestStoryAFailoverStatesNoCutOffForAStandbyThatWentBackToBeforeItsBackfill(
 		l.must(err == nil && slices.ContainsFunc(f.Streams, unbounded), "the failover says %+v: %v", f, err)
 	})
 }
+
+// The range has no majority until after the promotion, so no audit reaches it.
+func TestStoryAPromotedRangeThatHasGoneBackAloneStaysClosed(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		l.placeAndWait("early")
+		promoted := l.watched().Standby.Copy
+		goBack := standby.prepareTrust(l.rangeOf(promoted))
+		l.placeAndWait("late")
+		home.each((*machine).cutPower)
+		l.operator.failOver(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss}, func(adminapi.Failover, error) {})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Phase == fleet.Fenced }), "the span was not fenced")
+		l.wait(fleet.LeaseWait - time.Second)
+		goBack()
+		l.wait(20 * time.Second)
+		l.must(l.watched().Home == promoted, "the scene is not set: %+v", l.watched())
+		l.mustStayClosed(promoted)
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: standby.name})
+		l.mustRun(promoted, "early", kv.Op{Kind: kv.Get})
+	})
+}

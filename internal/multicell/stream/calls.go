@@ -21,6 +21,7 @@ const (
 	methodVerify  = "verify"
 	methodCompare = "compare"
 	methodReopen  = "reopen"
+	methodShipped = "shipped"
 
 	methodCheckHistory = "check-seen-writes"
 )
@@ -36,6 +37,7 @@ func (d *ReceiverSet) Methods() actor.Methods {
 		methodVerify:  actor.Typed(d.verify),
 		methodCompare: actor.Typed(d.compare),
 		methodReopen:  actor.Typed(d.reopen),
+		methodShipped: actor.Typed(d.shipped),
 
 		methodCheckHistory: actor.Typed(d.checkHistory),
 	}
@@ -113,6 +115,23 @@ func (d *ReceiverSet) release(t *actor.Task, req request) ([]End, error) {
 			return nil, errBusy
 		}
 		return r.applied.Ends, nil
+	})
+}
+
+// Shipped returns what the ranges of a copy that a failover is promoting had applied. Its stream must have released it.
+func Shipped(t *actor.Task, s fleet.Span, r fleet.RetiredCopy, serial uint64, m *fleet.Map) ([]eval.Shipped, error) {
+	promoted := r.NewHome
+	req := request{Stream: promoted.Stream, Serial: serial, Map: m, Copy: promoted.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last}
+	return actor.Call[[]eval.Shipped](t, Address(promoted.Cell, promoted.Stream), methodShipped, req, actor.Timeout)
+}
+
+func (d *ReceiverSet) shipped(t *actor.Task, req request) ([]eval.Shipped, error) {
+	d.Follow(req.Serial, req.Map)
+	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (all []eval.Shipped, _ error) {
+		for _, rc := range r.receipts.within(req.Epoch, keyspace.Bounds{Table: req.Copy, First: req.Position, Last: req.Last}) {
+			all = append(all, eval.Shipped{Bounds: rc.bounds, Number: rc.number})
+		}
+		return all, nil
 	})
 }
 

@@ -131,16 +131,16 @@ func (r *receiver) stopLosers() {
 func (r *receiver) hasUnsavedLosses() bool { return !slices.Equal(r.losses, r.applied.Losses) }
 
 // forgetFormerMembers drops the receipts, landmarks and losses of copies that have left the stream. It keeps the
-// landmarks of a standby that has yet to be checked. Followed is the serial of the map that the members follow.
+// first two of a standby that has yet to be checked. Followed is the serial of the map that the members follow.
 func (r *receiver) forgetFormerMembers(followed uint64) {
 	current := func(epoch fleet.Epoch, bounds keyspace.Bounds) bool {
 		return slices.ContainsFunc(r.members, func(m *member) bool { return m.Epoch == epoch && m.Bounds.Overlaps(bounds) })
 	}
-	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
+	former := func(rc receipt) bool {
+		return !current(rc.epoch, rc.bounds) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
+	}
 	r.receipts = slices.DeleteFunc(r.receipts, former)
-	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, func(rc receipt) bool {
-		return former(rc) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
-	})
+	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, former)
 	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
 }
 

@@ -45,14 +45,26 @@ func (r *receiver) checkHistory(req request) Finding {
 	return found
 }
 
-// awaitsCheck reports whether a part of a copy that has left the stream may have yet to be compared with its home.
+// awaitsCheck reports whether a part of a copy that has left the stream may have yet to be compared with its home, or
+// to be promoted.
 func (r *receiver) awaitsCheck(epoch fleet.Epoch, bounds keyspace.Bounds, followed uint64) bool {
 	if r.receiverSet.serial < followed {
 		return true // The receiver set's map is older than the one that the members follow.
 	}
-	return slices.ContainsFunc(r.receiverSet.fleet.Spans, func(s fleet.Span) bool {
-		return slices.ContainsFunc(s.RetiredCopies, func(retired fleet.RetiredCopy) bool {
-			return retired.Unchecked == r.id && retired.Epoch == epoch && s.Bounds(retired.Copy).Overlaps(bounds)
-		})
-	})
+	return slices.ContainsFunc(r.awaitedEnds(), func(end End) bool { return end.Epoch == epoch && end.Bounds.Overlaps(bounds) })
+}
+
+// awaitedEnds names the copies that have left the stream, and that the directory has yet to hear about.
+func (r *receiver) awaitedEnds() (awaited []End) {
+	for _, s := range r.receiverSet.fleet.Spans {
+		for _, retired := range s.RetiredCopies {
+			if !retired.CutKnown && retired.NewHome.Stream == r.id {
+				awaited = append(awaited, End{Bounds: s.Bounds(retired.NewHome.Copy), Epoch: retired.Epoch})
+			}
+			if retired.Unchecked == r.id {
+				awaited = append(awaited, End{Bounds: s.Bounds(retired.Copy), Epoch: retired.Epoch})
+			}
+		}
+	}
+	return awaited
 }

@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -48,6 +50,16 @@ type Applied struct {
 // rise along a stream, and are how a range skips what it has applied before.
 func AppendShipment(b []byte, number uint64, at kv.Timestamp, effects *Effects) []byte {
 	return codec.AppendBytes(codec.AppendInt(codec.AppendUint(b, number), at), AppendEffects(nil, effects))
+}
+
+// Shipped says that every range of a follower within some bounds has applied a shipment, or a later one.
+type Shipped struct {
+	Bounds keyspace.Bounds `json:"Bounds"`
+	Number uint64          `json:"Number"`
+}
+
+func (e *Evaluator) lacksShipment(all []Shipped) bool {
+	return slices.ContainsFunc(all, func(s Shipped) bool { return s.Bounds.Overlaps(e.bounds) && e.batch.Meta.Span.Applied < s.Number })
 }
 
 type shipment struct {
