@@ -217,6 +217,9 @@ type Freshness struct {
 
 	// Through is how far the range at the position had come. If a read then finds less, the range has gone back.
 	Through kv.Timestamp `json:"through,omitempty"`
+
+	// ShownExpired is the latest expiry that an earlier standby may have shown to have passed.
+	ShownExpired kv.Timestamp `json:"shown_expired,omitempty"`
 }
 
 // Fresh returns once a copy holds all that any copy in its stream showed before
@@ -251,12 +254,13 @@ func (d *ReceiverSet) fresh(t *actor.Task, req request) (Freshness, error) {
 			return Freshness{}, errBusy
 		}
 		done := r.applied
-		if !audited || !d.keeps(req.Copy, req.Position) || !slices.ContainsFunc(done.Members, func(p progress) bool {
+		i := slices.IndexFunc(done.Members, func(p progress) bool {
 			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark) && !p.Relieved && !r.damaged(p)
-		}) {
+		})
+		if !audited || !d.keeps(req.Copy, req.Position) || i < 0 {
 			return Freshness{}, errNotReady
 		}
 		lag := r.lagForReaders(t, r.memberAt(req.Epoch, req.Copy, req.Position))
-		return Freshness{Watermark: done.Complete, Lag: lag, Through: held.Through}, nil
+		return Freshness{Watermark: done.Complete, Lag: lag, Through: held.Through, ShownExpired: done.Members[i].ShownExpired}, nil
 	})
 }

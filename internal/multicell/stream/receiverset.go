@@ -121,6 +121,7 @@ func (d *ReceiverSet) wanted(id fleet.StreamID) (members []progress) {
 				Standby: s.Standby != nil && *s.Standby == f, Frozen: s.Phase == fleet.Frozen,
 			}
 			p.Relieved = p.Standby && s.Relieved()
+			p.replaces = f.Replaces
 			if f.Backfill {
 				p.Backfilling = &backfillPlace{From: s.First}
 			}
