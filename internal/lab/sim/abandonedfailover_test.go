@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -110,6 +111,8 @@ func TestStoryATableKeepsItsWritesThoughAnOperatorOverrulesItsMoveFromAFreedCopy
 		sc.serve(sc.write())
 		sc.overrule(before, sc.span, 0)
 		sc.expect("the later home had the span again", func() bool { return sc.span().Home == later && sc.span().Epoch == 3 })
+		isOldStandby := func(r fleet.RetiredCopy) bool { return r.Fallback && r.Copy == first.Standby.Copy }
+		sc.must(slices.ContainsFunc(sc.span().RetiredCopies, isOldStandby), "the span has no other copy: %+v", sc.span())
 		sc.serve(sc.write())
 	})
 }

@@ -71,8 +71,13 @@ func (d *draft) laterHome(s fleet.Span) int {
 func reinstating(s fleet.Span) bool { return s.Phase == fleet.Frozen && len(s.Followers()) == 0 }
 
 // beginReinstatement drops the followers too. They follow the freed copy, so the later home has gone on from them.
+// The standby is kept, because it is the only other copy.
 func (d *draft) beginReinstatement(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Condemned = "", false })
+	if s.Standby != nil {
+		kept := fleet.RetiredCopy{Copy: s.Standby.Copy, Epoch: s.Epoch, CutKnown: true, Ahead: true, Fallback: true}
+		s.RetiredCopies = append(slices.Clone(s.RetiredCopies), kept)
+	}
 	s.Phase = fleet.Frozen
 	s.Standby, s.Incoming = nil, nil
 	d.put(s, "frozen, because its home has freed its copy")
