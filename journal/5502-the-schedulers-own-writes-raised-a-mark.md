@@ -17,3 +17,6 @@ the [mark](5300-a-restored-home-with-no-follower-to-ask.md) above the newer disk
 **Test.** `TestStoryOnlyAConfirmedChangeMarksTheJobs`. It also checks that disks which lack an accepted job are still closed.
 
 **Cost.** One comparison for each change. A restore that loses only the news that a task ended is not noticed, so that task runs again, as P12 allows.
+
+**A story that passed by luck.** `TestStoryAHomeRestoredWithItsStandbyRecoversAJobThatRunsInAnotherCell` then failed on its seed. It had failed on three of the first eight seeds before this change too.
+It raced the job's mark: if that reached the directory, the jobs rightly stayed closed. It now has one case with the marks held back, and one that waits for them and adopts the cells.

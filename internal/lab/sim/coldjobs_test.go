@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
@@ -133,19 +134,35 @@ func TestStoryAHomeRestoredWithItsStandbyDoesNotRunTheTasksThatItPassedOn(t *tes
 }
 
 func TestStoryAHomeRestoredWithItsStandbyRecoversAJobThatRunsInAnotherCell(t *testing.T) {
-	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
-		goBack, standbyGoesBack := sc.home.prepareRestore(), sc.standby.prepareRestore()
-		service.Spec.Spread = job.List[job.Spread]{job.OverCells}
-		j := sc.owners.place(service)
-		sc.owners.expectReruns(j, sc.now)
-		goBack()
-		standbyGoesBack()
-		sc.owners.expectReruns(j, sc.now)
-		sc.mustKeepItsTasks(j, j.Running())
-		running := sc.statusOf(service).Counts.Running
-		sc.must(running == service.Spec.Count, "the job's status has %d tasks running", running)
-		sc.mustStopAllTasks(j)
-	})
+	for name, marked := range map[string]bool{"no mark shows the restore": false, "a mark does, so the home is adopted": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+				if !marked {
+					sc.holdMarksBack()
+				}
+				goBack, standbyGoesBack := sc.home.prepareRestore(), sc.standby.prepareRestore()
+				service.Spec.Spread = job.List[job.Spread]{job.OverCells}
+				j := sc.owners.place(service)
+				sc.owners.expectReruns(j, sc.now)
+				if marked {
+					sc.wait(markTime)
+				}
+				goBack()
+				standbyGoesBack()
+				if marked {
+					sc.wait(5 * time.Second)
+					for _, restored := range []*site{sc.home, sc.standby} { // Each has confirmed a part of the job.
+						sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: restored.name})
+					}
+				}
+				sc.owners.expectReruns(j, sc.now)
+				sc.mustKeepItsTasks(j, j.Running())
+				running := sc.statusOf(service).Counts.Running
+				sc.must(running == service.Spec.Count, "the job's status has %d tasks running", running)
+				sc.mustStopAllTasks(j)
+			})
+		})
+	}
 }
 
 func (sc *scene) mustStopAllTasks(j *order) {
