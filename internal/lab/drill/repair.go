@@ -62,8 +62,10 @@ func hasSpareDomains(o Options) bool { return hasSpares(o) && o.Domains >= 5 }
 
 // moving waits for a range that is copying a replica.
 func (s *stage) moving() adminapi.RangeStatus {
-	return s.rangeWhere("a replica to be moving", func(r adminapi.RangeStatus) bool { return len(r.Learners) > 0 && r.Leader != "" })
+	return s.rangeWhere("a replica to be moving", isMoving)
 }
+
+func isMoving(r adminapi.RangeStatus) bool { return len(r.Learners) > 0 && r.Leader != "" }
 
 func timeARepair(s *stage) {
 	usualFrom := time.Now()

@@ -2,6 +2,8 @@ package drill
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/fault"
@@ -23,7 +25,7 @@ var reshape = Drill{
 		{Name: "maintenance", play: maintainADomain},
 		{Name: "join", play: func(s *stage) {
 			added := s.join(s.Domains, "")
-			s.strikeMoves(s.kill)
+			s.strikeMoves(s.moving(), s.kill)
 			s.awaitNodes(added, "leading", func(n adminapi.NodeStatus) bool { return n.Leaders > 0 })
 		}},
 	},
@@ -61,8 +63,7 @@ func (s *stage) join(count int, domain string) []string {
 
 // strikeMoves hits the leader of a range that is changing its members, and then
 // its successor.
-func (s *stage) strikeMoves(strike func(...string)) {
-	r := s.moving()
+func (s *stage) strikeMoves(r adminapi.RangeStatus, strike func(...string)) {
 	s.holdUpTo(time.Second)
 	strike(r.Leader)
 	s.holdUpTo(time.Second)
@@ -72,14 +73,40 @@ func (s *stage) strikeMoves(strike func(...string)) {
 	s.liftAll()
 }
 
+// drainUntilMoving returns a range that is changing its members. On a crowded machine the whole drain can be over before
+// the drill has seen one. The node then gets its replicas back, and is drained again.
+func (s *stage) drainUntilMoving(node string) adminapi.RangeStatus {
+	const maxDrains = 5
+	for drains := 1; ; drains++ {
+		s.drain(node)
+		var moving []adminapi.RangeStatus
+		s.operate(func(ctx context.Context, c adminapi.Client) error {
+			ranges, err := c.Ranges(ctx)
+			unfinished := slices.ContainsFunc(ranges, func(r adminapi.RangeStatus) bool { return slices.Contains(r.Replicas, node) })
+			moving = slices.DeleteFunc(ranges, func(r adminapi.RangeStatus) bool { return !isMoving(r) })
+			if len(moving) == 0 && unfinished {
+				return errors.New("waiting for a replica to be moving")
+			}
+			return err
+		})
+		if len(moving) > 0 {
+			return pick(s.dice, moving)
+		}
+		if drains == maxDrains {
+			s.must(errors.New("every drain was over before a moving replica could be seen"))
+		}
+		s.undrain(node)
+		s.settle()
+	}
+}
+
 // drainAndReplace empties a node through cuts. The node then returns with its
 // old disk, where it is still a member of everything, before it is removed.
 func drainAndReplace(s *stage) {
 	node := s.busiest(s.nodes())
 	domain := s.fleetNodes(node)[0].Domain
 	s.saveDisk(node)
-	s.drain(node)
-	s.strikeMoves(func(leader ...string) { s.cut("cut off", fault.Cut{Nodes: s.domainOf(leader[0])}) })
+	s.strikeMoves(s.drainUntilMoving(node), func(leader ...string) { s.cut("cut off", fault.Cut{Nodes: s.domainOf(leader[0])}) })
 	s.awaitEmpty(node)
 	s.restoreDisk(node)
 	s.restart(node)
