@@ -14,3 +14,17 @@ Each run was `cellstone bench checkout --clients 64 --depth 32 --duration 15s --
 The host was noisy, and these runs cannot show a cost of under about 10%. An earlier comparison, at 779a9e0a, had a p99.9 of 35 ms against 20. That did not come back, and we did not find its cause.
 
 Not measured: the stall at a kill, and writes to keys with a ttl, which now take a second round trip within the cell.
+
+## Later fixes
+
+The same load ran for 40 s on one cell, after the rows had gained a bit and the store its own compaction scheduler. Every answer was right.
+
+| In each run | 8ccf7e51 | ed355484 |
+| --- | --- | --- |
+| Writes per core-second | 11,622; 12,460; 12,964 | 11,834; 13,037; 12,812 |
+| p99.9 in ms | 19.7; 18.8; 17.2 | 19.7; 17.3; 19.3 |
+| The longest stall with no fault, in ms | 16; 16; 28 | 29; 31; 41 |
+
+The stall was longer in all three runs. We have not looked for the cause.
+
+`cellstone drill failover --nodes 3 --rounds 5 --only kill --light-record` ran three times each at d49a0199 and 155ceeb7. Every median was under 25 ms. The worst stalls were 199 ms and twice under 25 before, and under 25, 116 and 254 ms after.
