@@ -8,7 +8,10 @@
 
 A lane mixed reads with writes only for values of up to 256 bytes. We had thought that only the alternating pipeline would pay for that. But a batch ends at the first command that it can neither take nor pass, so all of the tag's clients shared one command for each round trip.
 
-A lane in which over eight commands wait now mixes them, unless it has read a value of over 32 KiB.
+A lane in which over eight commands wait now mixes them, unless it has just read a value of over 32 KiB.
+
+At first a lane remembered such a value until it was empty. The same independent test showed that one GET of 40 KB then slowed a busy tag for good, from 25,000 answers a second to 600 (spare-3).
+Only the last batch of reads now counts, as `TestOneLargeValueDoesNotSlowTheRestOfAPipeline` shows. So large values that come among small ones can be stored too.
 
 **Cost.** Those values are stored, as they were before 5567, so wire-1 stays marked for them.
 

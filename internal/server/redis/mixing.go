@@ -4,7 +4,7 @@ package redis
 // batch with a write would put its value on every disk. Such units go in batches of their own.
 //
 // Pipelines that alternate between the two would then take a round trip for each command, and all of a tag's clients would
-// wait for those. So a lane that is backed up mixes what it cannot pass over, unless it has read a large value.
+// wait for those. So a lane that is backed up mixes what it cannot pass over, unless it has just read a large value.
 
 const (
 	// largeValue is where a round trip for each read costs about as much as storing the values would.
@@ -44,7 +44,7 @@ type readHistory struct {
 // note takes the size of the largest value that a batch has read.
 func (h *readHistory) note(size int) {
 	h.any = true
-	h.large = h.large || size > largeValue
+	h.large = size > largeValue // A busy lane never empties, so one large value must not slow it for good.
 }
 
 func (h readHistory) allSmall() bool { return h.any && !h.large }

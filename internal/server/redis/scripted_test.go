@@ -173,9 +173,9 @@ func TestGetsOfManyClientsShareARequestThoughTakesCameBetweenThem(t *testing.T) 
 }
 
 // alternateGetsAndCounters sends one pipeline. It returns the requests that the cell got, and how many of the GETs were in
-// a request that writes, whose answer a range stores.
-func alternateGetsAndCounters(t *testing.T, pairs, valueSize int) (requests, storedGets int64) {
-	var all, stored atomic.Int64
+// a request that writes, whose answer a range stores. The GETs find values of the sizes given, of which the last repeats.
+func alternateGetsAndCounters(t *testing.T, pairs int, sizes ...int) (requests, storedGets int64) {
+	var all, gets, stored atomic.Int64
 	var held sync.RWMutex
 	r := new(rig)
 	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) (result kv.Result) {
@@ -185,7 +185,7 @@ func alternateGetsAndCounters(t *testing.T, pairs, valueSize int) (requests, sto
 		for _, op := range cmd.Ops {
 			item := kv.Item{Found: true, Value: []byte("1")}
 			if op.Kind == kv.Get {
-				item.Value = make([]byte, valueSize)
+				item.Value = make([]byte, sizes[min(int(gets.Add(1)), len(sizes))-1])
 			}
 			if op.Kind == kv.Get && cmd.Writes() {
 				stored.Add(1)
@@ -250,5 +250,11 @@ func TestAGuardedWriteIsNotSpoiledByAKeyThatOnlyAnotherCommandReads(t *testing.T
 	held.Unlock()
 	if replies, err := c.receiveAll(3); err != nil || replies[1] != ":0" || replies[2] != "+OK" {
 		t.Errorf("got %q, %v", replies, err)
+	}
+}
+
+func TestOneLargeValueDoesNotSlowTheRestOfAPipeline(t *testing.T) {
+	if requests, _ := alternateGetsAndCounters(t, 50, 40_000, 300); requests > 10 {
+		t.Errorf("100 commands took %d requests", requests)
 	}
 }
