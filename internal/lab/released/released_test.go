@@ -40,7 +40,7 @@ func TestReleasedFoldersOpenWhole(t *testing.T) {
 	for _, name := range []string{
 		"4cc6361b/cell", "4cc6361b/fleet", "4cc6361b/restored", "4cc6361b/set-aside", "4cc6361b/lost-cell",
 		"8ccf7e51/cell", "8ccf7e51/fleet", "8ccf7e51/restored", "8ccf7e51/set-aside", "8ccf7e51/lost-cell",
-		"8ccf7e51/checkpoints", "8ccf7e51/adopted", "8ccf7e51/unchecked", "8ccf7e51/given-up",
+		"8ccf7e51/checkpoints", "8ccf7e51/adopted", "8ccf7e51/unchecked", "8ccf7e51/given-up", "8ccf7e51/successor",
 	} {
 		t.Run(strings.ReplaceAll(name, "/", "-"), func(t *testing.T) {
 			testjob.Separate(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -199,5 +200,21 @@ func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenWrittenSince(t *testin
 		}
 		list := l.salvageOf(home)
 		l.must(slices.Equal(list.possibleDeletes(), []string{"canceled"}), "the salvage lists %+v", list)
+	})
+}
+
+// A voucher that is redeemed by deleting it has then been redeemed twice.
+func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenDeletedSince(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "copies-3", Symptom: `the salvage lists the deletes \[\]`}) {
+		return
+	}
+	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.placeAndWait("voucher")
+		l.dropDeletesByOverflow(home, "voucher")
+		l.placeAndWait("new")
+		l.deleteAndWait(watchedOrder + "voucher")
+		deletes := l.salvageOf(home).possibleDeletes()
+		l.must(slices.Equal(deletes, []string{"voucher"}), "the salvage lists the deletes %v", deletes)
 	})
 }

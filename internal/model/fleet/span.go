@@ -155,8 +155,11 @@ type RetiredCopy struct {
 	Uncertain bool `json:"uncertain,omitempty"`
 
 	// Doubted says that the span has gone on from older data since the failover. The Cut then no longer shows what the home
-	// has, so a salvage compares the rows from before it too.
+	// has, so a salvage compares the rows from before it too. Read it through Span.Doubts.
 	Doubted bool `json:"doubted,omitempty"`
+
+	// DoubtKnown says that Doubted is kept up to date. Folder formats 6 and 7 have neither field.
+	DoubtKnown bool `json:"doubt_known,omitempty"`
 
 	// A Stray was the home in a history that the directory forgot or gave up, and has no new home.
 	// All that it wrote was dropped. A copy that a failover replaced becomes one too, and keeps its new home and its Cut,

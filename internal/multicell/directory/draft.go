@@ -61,6 +61,7 @@ func (d *draft) put(s fleet.Span, what string) { d.tell(what, d.revise(s)) }
 // revise gives a span a new record, which it returns.
 func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
+	s = s.WithDoubtsOf(d.Map.Spans[i])
 	if s.Epoch != d.Map.Spans[i].Epoch && s.Handover == 0 {
 		s.LossEpoch = s.Epoch // Only a move hands over every write.
 		if old := d.Map.Spans[i]; s.Home == old.Home && (d.wentBack(old) || d.lostPromotion(old) || d.belowMark(old)) {

@@ -30,8 +30,7 @@ type retiredPart struct {
 // the home. Such a copy has a gap, or has gone back to before its backfill.
 // See journal/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
 func (w retiredPart) newHomeMayLackEarlierEpochs() bool {
-	lostItsBackfill := w.NewHome.Backfill && w.CutKnown && w.Cut == 0
-	return w.Failover != 0 && w.Epoch > 1 && (w.Uncertain || lostItsBackfill)
+	return w.Failover != 0 && w.Epoch > 1 && w.NewHomeHadGap()
 }
 
 // retiredPartsFrom returns, in order, those that end at or after a cursor.
@@ -50,6 +49,7 @@ func (e *Manager) retiredPartsFrom(cursor fleet.SalvageCursor) (retiredParts []r
 					r = r.Checked(d.report.Unseen[r.Table])
 				}
 			}
+			r.Doubted = s.Doubts(r)
 			followed, _ := s.FormerHome(r)
 			for _, part := range e.keptOf(s, r.Copy) {
 				if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(part.Last, cursor.From)) >= 0 {

@@ -39,6 +39,7 @@ var scenarios = map[string]struct {
 	"8ccf7e51/adopted":     {16, adoptedCell},
 	"8ccf7e51/unchecked":   {17, uncheckedStandby},
 	"8ccf7e51/given-up":    {18, forgottenCell},
+	"8ccf7e51/successor":   {19, restoredSuccessor},
 }
 
 func main() {

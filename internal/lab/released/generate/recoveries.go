@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"path/filepath"
+	"time"
+)
 
 // This file has fleets in which a recovery has left something to salvage.
 
@@ -58,6 +61,30 @@ func adoptedCell(r *recorder) {
 	r.expectListed("what an adopted home lost", "cell salvage west-1", object{"key": changed, "value": "lost"}, object{"key": deleted, "deleted": true})
 	r.await(r.fixture.Checks...)
 	r.save("adopted", copiesAhead)
+}
+
+// restoredSuccessor is a fleet that failed east-1 over. A new home then went back, and was adopted without a write from
+// before the failover's cut-off.
+func restoredSuccessor(r *recorder) {
+	r.up(fleetFlags)
+	lost := r.keyIn("east-1", "default", "lost")
+	successor := r.do("locate %s", lost).text("standby")
+	third := map[string]string{"west-1": "north-1", "north-1": "west-1"}[successor]
+	r.do("dev save-disk %s", successor)
+	r.do("put %s lost --wait-remote", lost)
+	r.do("dev kill east-1")
+	r.do("cell failover east-1 --max-loss 5m")
+	r.await(eventually("a new standby", 0, object{"standby": third}, command("locate %s", lost)))
+	r.do("dev restore-disk %s", successor)
+	r.do("cell adopt %s", successor)
+	r.do("dev restart east-1")
+	r.expect(now("a write that the new home has lost", 1, object{"found": false}, command("get %s", lost)))
+	r.await(r.fixture.Checks...)
+	r.save("successor", droppedCopies)
+
+	// The release fails this check, so it is added after the trial.
+	r.expectListed("a lost write from before the cut-off", "cell salvage east-1", object{"key": lost, "value": "lost"})
+	check(r.fixture.Save(filepath.Join(r.out, "successor"), filepath.Join(r.work, "fixture-successor")))
 }
 
 // uncheckedStandby is a fleet that failed north-1 over while east-1, which had gone back, was cold. North-1 has not run since,
