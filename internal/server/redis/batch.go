@@ -79,7 +79,7 @@ func refusesOnlyWrites(err error) bool {
 // troubleIn returns err if the commands that wait behind it must be refused too. They need not be if the range has
 // answered, and will not apply the request, or if the request was never sent for lack of memory.
 func troubleIn(err error) error {
-	if err == nil || err == errNoRoom || err == errContended || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
+	if err == nil || err == errNoRoom || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
 		return nil
 	}
 	if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown) {
