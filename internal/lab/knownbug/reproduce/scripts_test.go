@@ -9,18 +9,15 @@ const verdict = `BUG: .+`
 
 // When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
 var scripts = []script{
-	// Wrong answers.
-
 	// Crashes, hangs and outages.
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
-
-	// Security.
 
 	// Jobs.
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 
 	// False reports and other broken promises.
+	{command: "platter-1-a-failback-makes-new-keys-maybe-deleted.sh", bug: knownbug.Bug{ID: "platter-1", Symptom: verdict}},
 
 	// These print figures, and no verdict.
 	{
