@@ -45,7 +45,7 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 		return held, err
 	}
 	held.Backup = string(result.Items[0].Value)
-	if last := result.Items[1]; last.Found {
+	if last := result.Items[1]; last.Found && d.alone() {
 		held.LastRestored = last.Version
 	}
 	return held, nil

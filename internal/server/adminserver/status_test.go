@@ -52,6 +52,7 @@ type farFleet struct {
 	poll       time.Duration // What the directory waits for its cells.
 	slow       []string      // As the server's own span manager reports.
 	lastCopied time.Time     // When the stream from west-1 stopped, if it has.
+	restsSince time.Time     // From then on, that stream pulls once a second.
 }
 
 func (f farFleet) travel(ctx context.Context, cellName string, trips int) error {
@@ -82,6 +83,9 @@ func (f farFleet) do(ctx context.Context, cellName string, cmd kv.Command) kv.Re
 		o.Answered = slices.Collect(maps.Keys(f.roundTrips))
 		if !f.lastCopied.IsZero() {
 			o.Streams[0].Lag = new(adminapi.MillisOf(time.Since(f.lastCopied) - f.poll))
+		}
+		if !f.restsSince.IsZero() {
+			o.Streams[0].Lag = new(adminapi.MillisOf(40*time.Millisecond + (time.Since(f.restsSince)-f.poll)%time.Second))
 		}
 		body = o
 	}
@@ -120,6 +124,18 @@ func TestACellThatHasJustDiedIsNotSaidToBeHeardByOthers(t *testing.T) {
 		f.lastCopied = time.Now().Add(-200 * time.Millisecond)
 		if got := f.server().fleetView(t.Context()).status().Verdict; got != "Some keys are out of reach, in west-1." {
 			t.Errorf("just after west-1 has died, the verdict is %q", got)
+		}
+	})
+}
+
+func TestACellWhoseStreamRestsIsAlwaysHeardByOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := farFleet{roundTrips: map[string]time.Duration{"east-1": 0, fleet.DirectoryCell: 0}, poll: directory.PollPatience}
+		for ago := time.Duration(0); ago < time.Second; ago += 50 * time.Millisecond {
+			f.restsSince = time.Now().Add(-ago)
+			if !f.server().fleetView(t.Context()).heardByOthers("west-1") {
+				t.Errorf("%v after its last pull, a running cell is taken for dead", ago)
+			}
 		}
 	})
 }

@@ -18,8 +18,8 @@ import (
 // freshLag is the lag up to which a stream shows that its home is still running.
 const freshLag = 2 * time.Second
 
-// lagJitter is how much a flowing stream's lag may differ from one look to the next.
-const lagJitter = 300 * time.Millisecond
+// lagJitter is how much a flowing stream's lag may differ from one look to the next. One at rest pulls once a second.
+const lagJitter = 1200 * time.Millisecond
 
 // heardByOthers reports whether a cell is silent here, although the directory or a standby has just heard from it.
 func (c *fleetView) heardByOthers(name string) bool {
