@@ -21,7 +21,7 @@ Our first check of a failover was wrong. It took the possible loss for an age, b
 
 ## What is left
 
-- hasty-2 is open. A home with no standby notices that it has gone back only by a mark, and none has been stored in the first second of its epoch. Such a home could check itself against the handover, as a follower does.
-- The runs add no nodes, never restore the directory, and have only cells of three nodes. Nobody vouches for a cell or gives one up.
+- hasty-2 was fixed later.
+- The runs add no nodes to a cell, and have only cells of three nodes. Nobody vouches for a cell or gives one up.
 - They have yet to pass 2,000 seeds. One takes about 10 s of a core.
 - They make the calls of `cell salvage` themselves, because the admin server runs on real time.

@@ -651,3 +651,74 @@ These entries are about the tests and the costs.
 | [5414](5414-a-repeat-was-called-applied-with-no-standby.md) | A repeat was called applied while no standby had it |
 | [5415](5415-a-second-race-in-pebble.md) | A second race in Pebble |
 | [5416](5416-independent-tests-of-d49a0199-and-the-next-fixes.md) | Independent tests of d49a0199 and of the next fixes |
+| [5500](5500-a-kept-standby-could-not-be-promoted.md) | A kept standby could not be promoted |
+| [5501](5501-a-moved-home-with-no-standby-went-back.md) | A home with no standby went back to before its move |
+| [5502](5502-the-schedulers-own-writes-raised-a-mark.md) | The scheduler's own writes raised a mark |
+| [5503](5503-an-adoption-denied-itself.md) | An adoption denied itself |
+| [5504](5504-an-upgraded-range-had-no-mark.md) | An upgraded range had no mark |
+| [5505](5505-one-range-went-back-during-a-failover.md) | One range went back during a failover |
+| [5506](5506-a-new-standby-showed-an-expired-key.md) | A new standby showed an expired key |
+| [5507](5507-suspected-losses-in-recovery.md) | Suspected losses in recovery |
+| [5520](5520-a-salvage-omitted-the-delete-of-a-key-in-use.md) | A salvage omitted a dropped delete once the key had been written again |
+| [5521](5521-replicas-are-copied-back-from-a-store-set-aside.md) | A passing read fault closed ranges in a larger cell |
+| [5522](5522-a-fresh-start-left-zombies.md) | A node that started afresh left zombies, and lost its name |
+| [5523](5523-metrics-are-kept-apart-from-moves.md) | Our reads of Pebble's sizes raced with the move of a table |
+| [5524](5524-status-names-a-split-that-has-no-room.md) | Status did not say why a split waited |
+| [5525](5525-an-audit-read-the-disk-on-the-event-loop.md) | A node with slow reads was stuck, and not sick |
+| [5526](5526-limits-of-full-disks-that-stay.md) | Limits of full disks that stay |
+| [5530](5530-an-older-record-has-no-doubt.md) | A salvage trusted a cut-off that an earlier release had outlived |
+| [5531](5531-deletes-that-no-comparison-finds.md) | Deletes that no comparison finds |
+| [5532](5532-a-failback-makes-new-keys-maybe-deleted.md) | A failback makes new keys maybe deleted |
+| [5540](5540-a-dead-machine-no-longer-blocks-a-revocation.md) | A dead machine no longer blocks a revocation |
+| [5541](5541-tokens-that-never-expire-ended-all-joins.md) | Tokens that never expire ended all joins |
+| [5542](5542-a-restarted-node-asked-too-few.md) | A restarted node asked too few what was revoked |
+| [5543](5543-a-revocation-shut-out-the-last-signer.md) | A revocation shut out the last signer |
+| [5544](5544-a-lost-task-held-up-an-update-to-smaller-tasks.md) | A lost task held up an update to smaller tasks |
+| [5545](5545-a-new-run-got-a-revoked-token.md) | A new run got a revoked token |
+| [5546](5546-a-forgotten-cell-is-shut-out-by-its-id.md) | A forgotten cell is shut out by its ID |
+| [5547](5547-a-failed-cells-brief-return-stops-all-jobs.md) | A failed cell's brief return stops all jobs |
+| [5548](5548-systemd-could-not-restart-a-node-beside-its-tasks.md) | systemd could not restart a node beside its tasks |
+| [5549](5549-jobs-follow-the-metadata-range-under-maintenance.md) | Jobs follow the metadata range under maintenance |
+| [5550](5550-a-loan-was-active-on-a-drained-node.md) | A loan was active on a drained node |
+| [5551](5551-a-rotation-brought-a-suspended-token-back.md) | A rotation brought a suspended token back |
+| [5560](5560-writes-waited-for-a-next-standby.md) | Writes waited for a next standby that was far behind |
+| [5561](5561-a-wrong-clock-is-corrected-before-the-first-write.md) | A wrong clock is corrected before the first write |
+| [5562](5562-two-tests-that-failed-now-and-then.md) | Two tests that failed now and then |
+| [5563](5563-path-checks-filled-a-narrow-link.md) | Path checks filled a narrow link |
+| [5564](5564-a-backfill-looped-over-shared-values.md) | A backfill looped over shared values |
+| [5565](5565-one-expired-key-blocked-remote-reads.md) | One expired key blocked a range's remote reads |
+| [5566](5566-a-home-trusted-an-old-shared-value.md) | A home trusted a shared value that its standby had dropped |
+| [5567](5567-redis-gets-were-stored.md) | Redis GETs were stored on every disk |
+| [5568](5568-a-hot-key-spoiled-other-guarded-writes.md) | A hot key spoiled other clients' guarded writes |
+| [5569](5569-abandoned-scans-held-every-place.md) | Abandoned scans held every place |
+| [5570](5570-the-design-that-1024-did-not-build.md) | The design that 1024 did not build |
+| [5571](5571-bugs-of-links-and-load-that-stay-marked.md) | Bugs of links and load that stay marked |
+| [5572](5572-separate-batches-slowed-redis-pipelines.md) | Separate batches slowed Redis pipelines |
+| [5580](5580-a-finished-backup-was-deleted.md) | A finished backup was deleted |
+| [5581](5581-a-restore-was-forgotten-with-the-directory.md) | A restore was forgotten with the directory |
+| [5582](5582-a-table-that-no-racks-could-hold.md) | A table that no racks could hold |
+| [5583](5583-a-move-failed-a-backup.md) | A move failed a backup |
+| [5584](5584-a-stopped-node-was-called-stuck.md) | A stopped node was called stuck |
+| [5585](5585-a-dead-cell-was-called-reachable.md) | A dead cell was called reachable |
+| [5586](5586-advice-to-give-up-a-healthy-cell.md) | Advice to give up a healthy cell |
+| [5587](5587-a-new-cell-was-said-to-have-restarted.md) | A new cell was said to have restarted |
+| [5588](5588-one-node-name-in-two-cells.md) | One node name in two cells |
+| [5589](5589-the-count-of-nodes-hid-a-dead-cell.md) | The count of nodes hid a dead cell |
+| [5590](5590-the-console-named-no-other-node.md) | The console named no other node |
+| [5591](5591-unread-output-was-called-empty.md) | Unread output was called empty |
+| [5592](5592-the-lag-chart-hid-an-outage.md) | The lag chart hid an outage |
+| [5593](5593-a-failed-cell-could-lose-nothing.md) | A failed cell could lose nothing |
+| [5594](5594-a-command-was-quoted-wrongly.md) | A command was quoted wrongly |
+| [5595](5595-a-sick-node-was-drawn-green.md) | A sick node was drawn green |
+| [5596](5596-a-hidden-reason-read-as-the-cause.md) | A hidden reason read as the cause |
+| [5597](5597-grpc-could-not-add-zero-with-a-bound.md) | gRPC could not add 0 with a bound |
+| [5598](5598-an-undecodable-message-had-no-outcome.md) | A message that could not be decoded had no outcome |
+| [5599](5599-a-long-name-ended-a-connection.md) | A long name ended a connection |
+| [5600](5600-a-backup-stayed-at-a-node-with-a-cut-link.md) | A backup stayed at a node with a cut link |
+| [5601](5601-the-upgrade-left-a-fleet-closed.md) | The steps of the upgrade left a fleet closed |
+| [5602](5602-a-refund-is-held-to-the-floor.md) | A refund is held to the floor |
+| [5610](5610-stories-on-new-seeds-and-marks-that-hid-crashes.md) | Stories on new seeds, and marks that hid crashes |
+| [5611](5611-a-home-that-was-restored-while-frozen.md) | A home that was restored while frozen |
+| [5612](5612-a-resting-stream-was-taken-for-a-dead-cell.md) | A resting stream was taken for a dead cell |
+| [5613](5613-an-old-row-refused-every-restore.md) | An old row refused every restore |
+| [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md) | Independent tests of 155ceeb7 and of the next fixes |
