@@ -18,7 +18,9 @@ Each was made by a model that had written none of the code, on real processes an
 | Disks and salvage | platter-1 was made worse |
 | Recovery, standbys and Redis | spare-1 and 3; spare-2 is badges-4 |
 
-These were only read, or not looked at: the fixes of tasks-3, review-1780, review-2751, hasty-2, cold-3, books-1 to 3, wire-3 and public-8; the console; the systemd unit; and 5530 and 5611 to 5613.
+These were only read, or not looked at: the fixes of tasks-3, review-1780, review-2751, hasty-2, cold-3, books-1 to 3, wire-3 and public-8; the console; the systemd unit; and 5530, 5612 and 5613.
+
+A test of 5611 ran 196 drains and failbacks beside kills and restores. None hung or reported a false loss. It did not reach that bug's own scene, and read back only samples.
 
 The changed tests were reviewed too. `TestStoryAReplacedCopyServesNoReadsThoughItsCellHasNotHeard` is slightly weaker, because its last read is no longer made under load. The one that was loosened for grants-2 was restored.
 
@@ -33,4 +35,6 @@ The changed tests were reviewed too. `TestStoryAReplacedCopyServesNoReadsThoughI
 - A failover to a kept standby does not say that jobs accepted since must be submitted again, and its dry run still says "no standby to promote".
 - A node forgets its old store after one copy from it, makes that copy while it starts, and does not sync the folder after `saveUnreadable`.
 - Behind a narrow link, a lost task ran again after 31 to 32 s.
-- `TestBackupsGoBetweenACellAndAFleet` fails with the race detector on two cores, where its 18 nodes starve the directory.
+- `TestBackupsGoBetweenACellAndAFleet` fails with the race detector on two cores, where its 18 nodes starve the directory. It does so at 155ceeb7 too.
+- A freeze just after a range has counted its reopening may set `FrozenCold` again, which would put one move off.
+- A failover that status advised after a restore was once refused with `standby_unreachable`, and worked when repeated.
