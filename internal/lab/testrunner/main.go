@@ -18,6 +18,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
 var (
@@ -44,6 +46,7 @@ func main() {
 
 func test(ctx context.Context) (ok bool, err error) {
 	r := &run{began: time.Now(), queue: newQueue(budgetOfThisMachine()), queued: map[jobKey]bool{}, processes: map[*job]*process{}}
+	r.pace.last = proc.OwnProcessors()
 	if r.recorded, err = parseTimes(recordedTimes); err != nil {
 		return false, err
 	}
@@ -67,6 +70,7 @@ func test(ctx context.Context) (ok bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	r.measurePace(r.queue.budget.cores) // The build could use them all.
 	fmt.Printf("== %v: built; %d tests should take about %s\n", duration(r.now()), r.queue.left(), roughly(r.estimate()))
 	r.play(ctx)
 	if !*changedFlag {

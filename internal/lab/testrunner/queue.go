@@ -57,17 +57,22 @@ func (q *queue) start(now float64) *job {
 	return j
 }
 
+// reserved returns what the running jobs have reserved.
+func (q *queue) reserved() (cores [classes]float64, memoryMiB int) {
+	for j := range q.running {
+		cores[j.class] += j.cores
+		memoryMiB += j.memoryMiB
+	}
+	return cores, memoryMiB
+}
+
 func (q *queue) nextClass() (class, bool) {
 	if len(q.running) == 0 {
 		c := slices.IndexFunc(q.waiting[:], func(line []*job) bool { return len(line) > 0 })
 		return class(c), c >= 0
 	}
-	var cores [classes]float64
-	freeMiB := q.budget.memoryMiB
-	for j := range q.running {
-		cores[j.class] += j.cores
-		freeMiB -= j.memoryMiB
-	}
+	cores, reservedMiB := q.reserved()
+	freeMiB := q.budget.memoryMiB - reservedMiB
 	if cores[alone] > 0 {
 		return 0, false
 	}

@@ -87,15 +87,15 @@ func (r *report) add(j *job, started float64, used cost, o outcome, output []byt
 	r.failures = append(r.failures, fmt.Sprintf("scripts/test -run '%s' ./%s", j.pattern(), j.suite.Dir))
 }
 
-func (r *report) progress(now float64, q *queue, secondsLeft float64) {
+func (r *report) progress(now float64, q *queue, secondsLeft float64, p *pace) {
 	var oldest *job
 	for j, started := range q.running {
 		if oldest == nil || started < q.running[oldest] {
 			oldest = j
 		}
 	}
-	fmt.Fprintf(r.out, "== %v: %d of %d jobs done, %d failed, about %s left; %d running, the longest %s for %v\n", duration(now),
-		r.finished, r.finished+q.left(), len(r.failures), roughly(secondsLeft), len(q.running), oldest.test, duration(now-q.running[oldest]))
+	fmt.Fprintf(r.out, "== %v: %d of %d jobs done, %d failed, about %s left; %v; %d running, the longest %s for %v\n", duration(now),
+		r.finished, r.finished+q.left(), len(r.failures), roughly(secondsLeft), p, len(q.running), oldest.test, duration(now-q.running[oldest]))
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }

@@ -27,6 +27,7 @@ type run struct {
 	began    time.Time
 	deadline float64 // For optional jobs, in seconds since the run began.
 
+	pace      pace
 	queued    map[jobKey]bool
 	processes map[*job]*process
 }
@@ -72,8 +73,10 @@ func (r *run) play(ctx context.Context) {
 			r.collect(p, ctx.Err() != nil)
 		case <-sample:
 			r.watch()
+			cores, _ := r.queue.reserved()
+			r.measurePace(cores[realTime] + cores[alone])
 		case <-progress:
-			r.report.progress(r.now(), r.queue, r.estimate())
+			r.report.progress(r.now(), r.queue, r.estimate(), &r.pace)
 		case <-interrupted:
 			interrupted = nil
 			for _, p := range r.processes {
@@ -81,6 +84,12 @@ func (r *run) play(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// measurePace fits the budget to the machine's speed. Since the last call, some cores were reserved for urgent work.
+func (r *run) measurePace(reservedCores float64) {
+	r.pace.observe(proc.OwnProcessors(), reservedCores/r.queue.budget.cores)
+	r.queue.budget = r.queue.budget.atSpeed(r.pace.speed())
 }
 
 func (r *run) estimate() float64 {

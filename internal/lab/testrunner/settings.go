@@ -11,7 +11,12 @@ import (
 const (
 	// realTimeShare is the share of the cores that tests with real clocks may reserve. Each reserves its average use, and
 	// the rest is for their peaks. Lower it first if drills starve.
-	realTimeShare = 0.6
+	realTimeShare = 0.55
+
+	// That share shrinks with the machine's pace, which is measured over about paceMemory. It never falls below leastSpeed
+	// times itself, so that a run takes at most about twice as long for it. journal/5800 has the reasons.
+	paceMemory = 20 * time.Second
+	leastSpeed = 0.5
 
 	// leastFleetCores is reserved for each long test with real processes, however little it uses. It limits how many
 	// fleets share the disk: 12 on 32 cores.
@@ -22,7 +27,7 @@ const (
 
 	// idleShare is the share of the cores that simulations may reserve beside the tests with real clocks. They run at
 	// idle priority, so the two shares may add up to more than 1.
-	idleShare = 0.65
+	idleShare = 0.7
 
 	// leastCoresToOverlap is the smallest machine on which simulations run beside the other tests. On a smaller one they
 	// would get almost no time, and so they follow.
@@ -59,8 +64,6 @@ var simulated = []string{
 	"internal/jobs/scheduler",
 	"internal/lab/inventorymodel",
 	"internal/lab/inventorysim",
-	"internal/lab/inventorymodel",
-	"internal/lab/inventorysim",
 	"internal/lab/mutants",
 	"internal/lab/restoremodel",
 	"internal/lab/sim",
@@ -88,6 +91,12 @@ func budgetFor(cores, machineMiB int) budget {
 	if cores >= leastCoresToOverlap {
 		b.total = b.realTime + idleShare*b.cores
 	}
+	return b
+}
+
+// atSpeed returns the budget of a machine that has that share of its usual speed.
+func (b budget) atSpeed(speed float64) budget {
+	b.realTime = speed * realTimeShare * b.cores
 	return b
 }
 

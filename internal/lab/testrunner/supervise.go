@@ -44,6 +44,7 @@ func supervise(atIdlePriority bool, args []string) (code int) {
 	runtime.LockOSThread() // A child takes its priority from the thread that starts it.
 	err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 	if atIdlePriority {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 19)                        // The kernel then counts its time apart, which the pace needs.
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0) // Where this is refused, the budget still holds.
 	}
 	cmd := exec.Command(args[0], args[1:]...)

@@ -1,10 +1,7 @@
 package node
 
 import (
-	"fmt"
-	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/capacity"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
 // A meter adds to a status report how much the node serves, and how busy that keeps it.
@@ -36,7 +34,7 @@ func (p *plane) measure(statusReport *cell.StatusReport) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now := p.now().Mono; m.gauge.Due(now) {
-		next := reading{now, p.iterations.Total(), processTime(), coreTime()}
+		next := reading{now, p.iterations.Total(), processTime(), proc.OwnProcessors().Busy()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
 		m.gauge.Read(now, statusReport, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
 		m.compactionRoom = p.compactionRoom.Load()
@@ -54,31 +52,4 @@ func processTime() time.Duration {
 	var used unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // It fails only for bad arguments.
 	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
-}
-
-// coreTime is zero where the kernel does not say.
-func coreTime() time.Duration {
-	var allowed unix.CPUSet
-	stat, err := os.ReadFile("/proc/stat")
-	if err != nil || unix.SchedGetaffinity(os.Getpid(), &allowed) != nil {
-		return 0
-	}
-	return busyTime(string(stat), allowed.IsSet)
-}
-
-func busyTime(stat string, allowed func(core int) bool) time.Duration {
-	const clockTick = 10 * time.Millisecond
-	var ticks, cores int64
-	for line := range strings.Lines(stat) {
-		var core int
-		var user, nice, system, idle, waiting, irq, softIRQ, stolen int64
-		if !strings.HasPrefix(line, "cpu") {
-			break
-		}
-		_, err := fmt.Sscan(line[len("cpu"):], &core, &user, &nice, &system, &idle, &waiting, &irq, &softIRQ, &stolen)
-		if err == nil && !strings.HasPrefix(line, "cpu ") && allowed(core) {
-			ticks, cores = ticks+user+nice+system+irq+softIRQ+stolen, cores+1
-		}
-	}
-	return time.Duration(ticks) * clockTick / time.Duration(max(cores, 1))
 }
