@@ -53,7 +53,7 @@ var layers = []layer{
 	{name: "certificates", packages: "auth/ca", imports: "files core protocol"},
 	{name: "files", packages: "platform/atomicfile storage/reserve"},
 	{name: "backups", packages: "multicell/backup", imports: "core operations values"},
-	{name: "core", packages: "auth/access replication/admission platform/actor replication/consistency replication/celltime jobs/scheduler/engine jobs/scheduler jobs/nodeagent multicell/directory multicell/spanmanager server/actorhost multicell/stream storage/eval control/capacity replication/multiraft replication/liveness jobs/loan replication/message jobs/fence control/placement storage/raftlog storage/checkpoint replication/rejoin replication/sickness replication/replica replication/snapshot control/controller storage/store",
+	{name: "core", packages: "auth/access replication/admission platform/actor replication/consistency replication/celltime jobs/scheduler/engine jobs/scheduler jobs/nodeagent multicell/directory multicell/spanmanager server/actorhost multicell/stream storage/eval control/capacity replication/multiraft replication/liveness jobs/loan replication/message jobs/fence control/placement storage/raftlog storage/durable storage/checkpoint replication/rejoin replication/sickness replication/replica replication/snapshot control/controller storage/store",
 		imports: "operations cell protocol values", pure: true},
 	{name: "client", packages: "/client /api", imports: "protocol values"},
 	{name: "operations", packages: "platform/adminapi", imports: "cell protocol"},

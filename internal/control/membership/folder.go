@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/storage/durable"
 )
 
 const (
@@ -157,21 +158,7 @@ func (f folder) write(name string, content any) error {
 	if err != nil {
 		return err
 	}
-	path := f.fs.PathJoin(f.dir, name)
-	file, err := f.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write(data); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return f.sync()
+	return durable.Replace(f.fs, f.fs.PathJoin(f.dir, name), data)
 }
 
 // paddingUnit has room for the processes of about 1,000 nodes, since nodes are often added because disks are full.
@@ -209,10 +196,4 @@ func (f folder) overwrite(name string, content any) (grew bool, err error) {
 func blanks(n int) []byte { return bytes.Repeat([]byte(" "), n) }
 
 // sync makes the names of the folder's files durable.
-func (f folder) sync() error {
-	dir, err := f.fs.OpenDir(f.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f folder) sync() error { return durable.SyncDir(f.fs, f.dir) }

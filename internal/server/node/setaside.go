@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cellstone/cellstone/internal/storage/durable"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 )
 
@@ -32,7 +33,7 @@ func (p *plane) setStoreAside(read *failedRead) error {
 		return err
 	}
 	p.cfg.Logger.Error("setting the corrupt store aside; peers will rebuild this node's replicas", "to", p.pathOf(name))
-	return p.fs.Rename(p.pathOf(storeDir), p.pathOf(name))
+	return durable.Rename(p.fs, p.pathOf(storeDir), p.pathOf(name))
 }
 
 // noteUnreadable records the read for which the store is about to be moved to a folder. See takeback.go.

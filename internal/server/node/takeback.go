@@ -7,10 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
+	"github.com/cellstone/cellstone/internal/storage/durable"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -65,16 +64,13 @@ func (p *plane) loadUnreadable() (u unreadableStores) {
 func (p *plane) saveUnreadable(u unreadableStores) error {
 	path := p.pathOf(unreadableFile)
 	if len(u.Stores) == 0 {
-		return p.fs.RemoveAll(path)
+		return durable.Remove(p.fs, path)
 	}
-	file, err := p.fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	data, err := json.Marshal(u)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(u), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return p.fs.Rename(path+".tmp", path)
+	return durable.Replace(p.fs, path, data)
 }
 
 // canUseAgain reports whether the last of the stores can be read, and is still of use.
@@ -141,7 +137,7 @@ func (p *plane) takeStoreBack(u unreadableStores) error {
 	if err := errors.Join(p.log.Close(), p.store.Close(), p.fs.RemoveAll(p.pathOf(storeDir))); err != nil {
 		return err
 	}
-	if err := p.fs.Rename(dir, p.pathOf(storeDir)); err != nil {
+	if err := durable.Rename(p.fs, dir, p.pathOf(storeDir)); err != nil {
 		return err
 	}
 	return p.saveUnreadable(u.withoutLast())

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,9 +22,11 @@ type unluckyNode struct {
 	t *testing.T
 }
 
-func newUnluckyNode(t *testing.T) unluckyNode {
+func newUnluckyNode(t *testing.T) unluckyNode { return newUnluckyNodeOn(t, vfs.NewMem()) }
+
+func newUnluckyNodeOn(t *testing.T, fs vfs.FS) unluckyNode {
 	cfg := Config{DataDir: "/data", Logger: slog.New(slog.DiscardHandler), NoDiskReserve: true}.withDefaults()
-	n := unluckyNode{newPlane(t.Context(), nil, cfg, vfs.NewMem(), nil), t}
+	n := unluckyNode{newPlane(t.Context(), nil, cfg, fs, nil), t}
 	n.must(n.openLogAndStore(cfg))
 	n.must(n.log.Take().Perform())
 	t.Cleanup(n.closeDisk)
@@ -116,4 +121,37 @@ func TestNothingIsTakenBackOnceTheLogHasBeenTrimmed(t *testing.T) {
 	n.restartAfter(func() error { return n.fs.Rename("/data/log/0000000001.log", "/data/log/0000000009.log") })
 	n.passFault("store.damaged", 3)
 	n.expect("[2@20]")
+}
+
+// A file system may keep a later change to a folder and lose an earlier one. If the record of the stores and their folders
+// came apart in that way, an older store could be taken back in place of a newer one.
+func TestEachStepOfSettingAStoreAsideIsDurableBeforeTheNext(t *testing.T) {
+	var mu sync.Mutex
+	var steps []string
+	step := regexp.MustCompile(`^(rename: .* -> |remove-all: )/data/(store[a-z.0-9]*|unreadable.json)$|^sync: /data$`)
+	n := newUnluckyNodeOn(t, vfs.WithLogging(vfs.NewMem(), func(format string, args ...any) {
+		mu.Lock()
+		defer mu.Unlock()
+		if line := fmt.Sprintf(format, args...); step.MatchString(line) && line != "remove-all: /data/store" {
+			steps = append(steps, line)
+		}
+	}))
+	n.hold(10, 2)
+	n.failToRead()
+	n.failToRead()
+	n.passFault("store.damaged")
+	n.passFault("store.damaged.2")
+	n.expect("[2@10]")
+
+	mu.Lock()
+	defer mu.Unlock()
+	if !slices.Contains(steps, "rename: /data/store.damaged -> /data/store") {
+		t.Fatalf("the test did not see the store being taken back: %q", steps)
+	}
+	const synced = "sync: /data"
+	for i, line := range steps {
+		if line != synced && (i+1 == len(steps) || steps[i+1] != synced) {
+			t.Errorf("the folder was not synced after %q", line)
+		}
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/storage/durable"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -59,7 +60,7 @@ func (f Folder) Open() (list []cell.Checkpoint, _ error) {
 		}
 		list = append(list, described)
 	}
-	return list, f.syncDir(f.Dir) // The last process may have ended just after it had renamed one.
+	return list, durable.SyncDir(f.FS, f.Dir) // The last process may have ended just after it had renamed one.
 }
 
 func (f Folder) ids() (ids []string, _ error) {
@@ -109,7 +110,7 @@ func (f Folder) Save(c cell.Checkpoint, stored iter.Seq2[eval.Change, error], lo
 	if err != nil {
 		return c, errors.Join(err, f.removeUnfinished())
 	}
-	if err := errors.Join(f.syncDir(f.Dir), f.syncDir(f.FS.PathDir(f.Dir))); err != nil {
+	if err := errors.Join(durable.SyncDir(f.FS, f.Dir), durable.SyncDir(f.FS, f.FS.PathDir(f.Dir))); err != nil {
 		return c, err
 	}
 	saved, err := f.Describe(c.ID)
@@ -156,13 +157,5 @@ func (f Folder) Forget(id string) error {
 	if err := f.FS.Remove(f.path(id)); err != nil {
 		return err
 	}
-	return f.syncDir(f.Dir)
-}
-
-func (f Folder) syncDir(path string) error {
-	dir, err := f.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(f.FS, f.Dir)
 }

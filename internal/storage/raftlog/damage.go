@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/durable"
 )
 
 // damageMark is an empty file. It keeps the news of damage through a restart, since Open removes the damage itself.
@@ -33,7 +35,7 @@ func (l *Log) noteDamage() {
 	l.damaged = true
 	file, err := l.options.FS.Create(l.damageMarkPath(), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.Close(), syncDir(l.options.FS, l.options.Dir))
+		err = errors.Join(file.Close(), durable.SyncDir(l.options.FS, l.options.Dir))
 	}
 	if err != nil {
 		l.options.Logger.Warn("cannot record that the log was damaged", "error", err)

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/durable"
 )
 
 const (
@@ -90,7 +91,7 @@ func (f *files) rewrite(s segment, contents []byte) (err error) {
 	if err := f.fs.Rename(temporary, f.path(s)); err != nil {
 		return err
 	}
-	return syncDir(f.fs, f.dir)
+	return durable.SyncDir(f.fs, f.dir)
 }
 
 func (f *files) write(at location, data []byte) error {
@@ -119,7 +120,7 @@ func (f *files) start(s segment) (err error) {
 		f.head = nil
 		return err
 	}
-	return syncDir(f.fs, f.dir)
+	return durable.SyncDir(f.fs, f.dir)
 }
 
 func (f *files) retire(segments []segment) error {
@@ -144,12 +145,4 @@ func (f *files) close() (err error) {
 		err, f.head = f.head.Close(), nil
 	}
 	return err
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/storage/durable"
 )
 
 // ErrFormat reports an intact log that this build cannot read.
@@ -26,7 +27,7 @@ func Open(o Options) (*Log, error) {
 	if err := o.FS.MkdirAll(o.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(syncDir(o.FS, o.FS.PathDir(o.Dir)), l.replay()); err != nil {
+	if err := errors.Join(durable.SyncDir(o.FS, o.FS.PathDir(o.Dir)), l.replay()); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	l.wasEmpty = len(l.ranges) == 0

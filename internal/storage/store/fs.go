@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/durable"
 )
 
 // orderedFS syncs a folder before Pebble creates a marker in it. A marker names
@@ -24,11 +26,7 @@ type orderedFS struct {
 
 func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		dir, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := durable.SyncDir(fs, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
