@@ -1,6 +1,6 @@
 # The first measurements
 
-The tables are in [docs/performance.md](../docs/performance.md). This is what they taught us, and what we still do not know.
+The tables are in [5780](5780-measurements-that-newer-ones-replaced.md#before-the-store-was-rewritten). This is what they taught us, and what we still do not know.
 
 ## A short probe flatters everyone
 The prototypes' 8 s probes gave etcd 10,600 to 21,700 writes/s and Redis 35,600 to 43,400, and we expected about that.

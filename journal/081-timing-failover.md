@@ -1,6 +1,6 @@
 # Timing failover
 
-Every stall target was met in ten rounds out of ten; see [docs/performance.md](../docs/performance.md). Three things
+Every stall target was met in ten rounds out of ten; see [5780](5780-measurements-that-newer-ones-replaced.md#elections). Three things
 deserve a second look.
 
 ## A dark domain has little margin
