@@ -92,11 +92,12 @@ func (v *view) landRequests(f *adminapi.Forecast, lost []string) {
 		if !slices.Contains(lost, s.Home.Cell) {
 			continue
 		}
-		if all += v.rates[s.ID]; s.Standby == nil || slices.Contains(lost, s.Standby.Cell) {
+		all += v.rates[s.ID]
+		if heir := s.Heir().Cell; heir == "" || slices.Contains(lost, heir) {
 			f.Stranded++
 		} else {
-			adopts[s.Standby.Cell] += v.rates[s.ID]
-			spans[s.Standby.Cell]++
+			adopts[heir] += v.rates[s.ID]
+			spans[heir]++
 		}
 	}
 	f.RequestsPerS = int(all)

@@ -113,6 +113,11 @@ func TestForecasts(t *testing.T) {
 			east1 + "unproven west-1", east + "no some tasks of the pool batch"},
 		"a standby is a neighbor": {func(m *fleet.Map, _ []adminapi.CellStatus) { m.Spans[0].Standby.Cell = "east-2" },
 			"east-1 600 east-2+300 west-2+300 yes", "east 1200 west-1+300 west-2+600 no 1 of its spans"},
+		"a span has only its old standby": {func(m *fleet.Map, _ []adminapi.CellStatus) {
+			m.Spans[0].Standby, m.Spans[0].RetiredCopies = nil, []fleet.RetiredCopy{{Copy: m.Spans[0].Standby.Copy, Fallback: true}}
+		}, east1 + "yes", east + "unproven"},
+		"a span has no other copy": {func(m *fleet.Map, _ []adminapi.CellStatus) { m.Spans[0].Standby = nil },
+			"east-1 600 west-2+300 no 1 of its spans", "east 1200 west-1+300 west-2+600 no 1 of its spans"},
 		"disks are short": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[3].Load.FreeBytes = 99 },
 			east1 + "yes", east + "no the disks"},
 	} {

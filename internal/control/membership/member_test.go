@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -32,6 +33,22 @@ func TestCellForms(t *testing.T) {
 		}
 		if m := f.nodes[0].member.Map(); len(m.Group().Replicas) != 5 {
 			t.Errorf("the metadata range is %v, want five voters", m.Group().Replicas)
+		}
+	})
+}
+
+func TestANodeThatIsRestartingAdvisesNoNewCell(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(3)
+		n := f.nodes[0]
+		n.stop()
+		cfg := n.Config
+		cfg.FS = n.disk
+		starting, err := membership.Open(cfg, nil)
+		f.must(err)
+		_, err = starting.Status(t.Context())
+		if f.wantCode(err, adminapi.Refused, adminapi.CodeNotJoined); strings.Contains(err.Error(), "cell init") {
+			t.Errorf("it says: %v", err)
 		}
 	})
 }

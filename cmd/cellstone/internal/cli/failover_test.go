@@ -100,3 +100,23 @@ func TestARetryJoinsAFailoverThatIsUnderWay(t *testing.T) {
 		t.Errorf("exit %d\n%s", exit, output)
 	}
 }
+
+func TestAFailoverThatMayDropJobsSaysToSubmitThemAgain(t *testing.T) {
+	known := new(adminapi.Millis(9000))
+	for name, c := range map[string]struct {
+		stream adminapi.StreamStatus
+		warns  bool
+	}{
+		"jobs whose loss is unknown": {adminapi.StreamStatus{}, true},
+		"keys whose loss is unknown": {adminapi.StreamStatus{Spans: 1}, false},
+		"jobs whose loss is known":   {adminapi.StreamStatus{Loss: known}, false},
+	} {
+		for _, dryRun := range []bool{true, false} {
+			var text strings.Builder
+			writeFailover(&text, adminapi.Failover{Cell: "east-1", DryRun: dryRun, Streams: []adminapi.StreamStatus{c.stream}})
+			if strings.Contains(text.String(), "Submit again") != c.warns || c.stream.OfJobs() && strings.Contains(text.String(), "no span") {
+				t.Errorf("%s:\n%s", name, &text)
+			}
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (a *app) vouchForDisks(ctx context.Context, via contact, names []string) (e
 		}
 	}
 	for i, name := range names {
-		if err := adminapi.MethodVouchForDisk.Do(ctx, targets[i], adminapi.TrustRequest{Node: via.ownName(name), CellID: via.status.Cells[0].ID}); err != nil {
+		if err := vouchOnceStarted(ctx, targets[i], adminapi.TrustRequest{Node: via.ownName(name), CellID: via.status.Cells[0].ID}); err != nil {
 			if i == 0 {
 				return err
 			}
@@ -51,4 +51,17 @@ func (a *app) vouchForDisks(ctx context.Context, via contact, names []string) (e
 		}
 	}
 	return a.say(fields{"nodes": names}, "Vouched for %s. Their ranges serve once a majority of each is up and waits for nobody.", strings.Join(names, ", "))
+}
+
+// vouchOnceStarted waits for a node that is still starting, since a vouch often follows a restart.
+func vouchOnceStarted(ctx context.Context, node adminapi.Client, req adminapi.TrustRequest) error {
+	for {
+		err := adminapi.MethodVouchForDisk.Do(ctx, node, req)
+		if !hasCode(err, adminapi.CodeNotJoined) {
+			return err
+		}
+		if pause(ctx, insistEvery); ctx.Err() != nil {
+			return err
+		}
+	}
 }
