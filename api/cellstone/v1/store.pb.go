@@ -301,6 +301,7 @@ type GetRequest struct {
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// Read from the key's standby, which may be behind. The response says how far.
+	// It judges ttls at the moment that its data are from.
 	Remote bool `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
 	// Read from the standby, but be refused if its lag is above this, or unknown.
 	MaxLag *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
@@ -498,7 +499,8 @@ type PutRequest struct {
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// A repeat with the same request_id gets the first answer and changes nothing.
-	// Any string will do. It protects for at least 12 hours.
+	// Any string will do. One of your own protects for at least 12 hours, and one that
+	// Cellstone made for 10 minutes. After 10 minutes, a large answer may be replaced by an error.
 	RequestId  string     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Condition  *Condition `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
 	Value      string     `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
@@ -506,6 +508,7 @@ type PutRequest struct {
 	// Above zero, or unset for a key that never expires.
 	Ttl *durationpb.Duration `protobuf:"bytes,8,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Answer only once the standby has the write, so that it survives the loss of its cell.
+	// It is refused if the key has no standby.
 	WaitRemote    bool   `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
 	Cell          string `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1268,7 +1271,7 @@ func (x *ScanRequest) GetCell() string {
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	// There may be keys after this page, even if it is short.
+	// There may be keys after this page, even if it is short. Each page is a read of its own.
 	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
