@@ -54,6 +54,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -119,6 +120,7 @@ func (cfg Config) withDefaults() (Config, error) {
 	if cfg.Watermarks == nil {
 		cfg.Watermarks = new(Watermarks)
 	}
+	cfg.Token = strings.TrimSpace(cfg.Token) // It often comes from a file, and no node has a token that ends in a space.
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxPendingBytes = cmp.Or(cfg.MaxPendingBytes, DefaultMaxPendingBytes)
 	return cfg, nil

@@ -264,6 +264,16 @@ func TestDial(t *testing.T) {
 	})
 }
 
+func TestATokenMayEndWithTheLineBreakOfItsFile(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		for _, name := range []string{"a", "b", "c", "d"} {
+			f.with(name, func(n *fakeNode) { n.token = "secret" })
+		}
+		_, err := f.client(Config{Addrs: []string{"a"}, Token: "secret\r\n"}).Table("default").Add(t.Context(), "k", 1)
+		want(t, "error", err, nil)
+	})
+}
+
 func TestWaitingRequestsShareFramesAndTimers(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.client(Config{}).Table("default")

@@ -1,12 +1,19 @@
 # Small faults of the command line, and the leads that were left
 
-These were leads of the independent tests in [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md). Each test failed before its fix. None of them was repeated on real processes.
+These were leads of the independent tests in [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md). Each test failed before its fix.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A failover to a kept standby did not say that jobs may be missing. | Only `cell adopt` said so. | Any failover or dry run whose jobs have an unknown loss says to submit them again. One that promotes only jobs no longer says that it has nothing to promote. | `TestAFailoverThatMayDropJobsSaysToSubmitThemAgain` |
 | Its dry run, and status, said "no standby to promote". | The forecast had its own rule for which copy takes over, and that lacked the [fallback](5500-a-kept-standby-could-not-be-promoted.md). | It shares `Span.Heir` with the directory. | `TestForecasts` |
 | `node vouch` just after a restart was refused with `not_joined`, and advised `cell init`. | A node has no map until its store is open, and had one message for that and for a new cell. | A node whose folder names a cell says that it is starting. The command waits for each node that it names, until `--timeout`. | `TestANodeThatIsRestartingAdvisesNoNewCell`, `TestAVouchWaitsForANodeThatIsStarting` |
+
+Two more were leads in [5008](5008-independent-tests-of-the-release-and-its-fixes.md).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| In the text of a salvage, a value with a line break looked like two writes, and the value `(deleted)` like a delete. After `--forget` that text can be the only copy. | Keys and values were printed as they are. | Such ones are quoted. The JSON is unchanged. | `TestTheTextOfASalvageTellsEveryWriteApart` |
+| On a real fleet with TLS, a token that ended in a carriage return or a space was said to be of another fleet, or the node to be unreachable. | It was sent as given. | The command line and the Go client trim it. A node refuses such a secret in its settings, so none can be meant. | `TestATokenMayEndWithTheLineBreakOfItsFile` in both packages |
 
 If every node in `--addr` is still starting, `node vouch` is refused like any other command, and now says to try again.
 

@@ -41,7 +41,7 @@ func (a *app) finder() (finder adminapi.Finder, err error) {
 		}
 		finder.Addrs = append(finder.Addrs, addr)
 	}
-	finder.Token = cmp.Or(a.token, finder.Token)
+	finder.Token = strings.TrimSpace(cmp.Or(a.token, finder.Token)) // A shell leaves the carriage return of a file from Windows.
 	return finder, err
 }
 

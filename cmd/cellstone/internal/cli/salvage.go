@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -147,17 +150,18 @@ func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
 	}
 	return a.print(result, func(out io.Writer) {
 		for _, w := range all.Writes {
+			value := unambiguous(w.Value)
 			if w.Deleted {
-				w.Value = []byte("(deleted)")
+				value = "(deleted)"
 			}
-			fmt.Fprintf(out, "%s\t%s\t%s", w.Table, w.Key, w.Value)
+			fmt.Fprintf(out, "%s\t%s\t%s", w.Table, unambiguous(w.Key), value)
 			if !w.Expires.IsZero() {
 				fmt.Fprintf(out, "\t(expires %s)", w.Expires.Format(time.RFC3339))
 			}
 			fmt.Fprintln(out)
 		}
 		for _, w := range all.MaybeDeleted {
-			fmt.Fprintf(out, "%s\t%s\t(maybe deleted)\n", w.Table, w.Key)
+			fmt.Fprintf(out, "%s\t%s\t(maybe deleted)\n", w.Table, unambiguous(w.Key))
 		}
 		if all.Uncertain {
 			a.progress(count(len(all.Writes)+len(all.MaybeDeleted), "write") + " may have been dropped.")
@@ -165,6 +169,17 @@ func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
 			a.progress(count(len(all.Writes), "dropped write") + ".")
 		}
 	})
+}
+
+// unambiguous quotes a key or a value that could be taken for another field, another line or a note in parentheses.
+// After --forget, the text may be the only copy of the write.
+func unambiguous(b []byte) string {
+	text := string(b)
+	isOdd := func(r rune) bool { return r == utf8.RuneError || !unicode.IsGraphic(r) }
+	if strings.ContainsFunc(text, isOdd) || strings.HasPrefix(text, `"`) || strings.HasPrefix(text, "(") {
+		return strconv.Quote(text)
+	}
+	return text
 }
 
 func droppedFields(dropped []adminapi.DroppedWrite) []fields {

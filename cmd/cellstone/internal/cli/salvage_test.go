@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -111,5 +112,30 @@ func TestASalvageListsPossibleDeletesApart(t *testing.T) {
 		if exit != 0 || slices.ContainsFunc(wanted, func(part string) bool { return !strings.Contains(out.String(), part) }) {
 			t.Errorf("with %s it exited %d, and printed %s%s", flag, exit, &out, &complaint)
 		}
+	}
+}
+
+func TestTheTextOfASalvageTellsEveryWriteApart(t *testing.T) {
+	var out strings.Builder
+	a := &app{stdout: &checkedWriter{to: &out}, stderr: io.Discard}
+	err := a.printDropped(adminapi.SalvagePage{
+		Writes: []adminapi.DroppedWrite{
+			{Table: "t", Key: []byte("plain"), Value: []byte(`{"note": "tea for two, £3"}`)},
+			{Table: "t", Key: []byte("a\tb"), Value: []byte("paid\nt\torder-2\tpaid")},
+			{Table: "t", Key: []byte("gone"), Deleted: true},
+			{Table: "t", Key: []byte("kept"), Value: []byte("(deleted)")},
+			{Table: "t", Key: []byte(`"quoted"`), Value: []byte("\xff")},
+		},
+		MaybeDeleted: []adminapi.DroppedWrite{{Table: "t", Key: []byte("c\nd")}},
+	}, fields{})
+	want := strings.ReplaceAll(`t|plain|{"note": "tea for two, £3"}
+t|"a\tb"|"paid\nt\torder-2\tpaid"
+t|gone|(deleted)
+t|kept|"(deleted)"
+t|"\"quoted\""|"\xff"
+t|"c\nd"|(maybe deleted)
+`, "|", "\t")
+	if err != nil || out.String() != want {
+		t.Errorf("it printed\n%s%v", &out, err)
 	}
 }
