@@ -1,11 +1,12 @@
 # Small faults of the command line, and the leads that were left
 
-These were leads of the independent tests in [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md). Each test failed before its fix.
+These were leads of the independent tests in [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md). Each test failed before its fix. The first two fixes were also seen to work on a local fleet.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A failover to a kept standby did not say that jobs may be missing. | Only `cell adopt` said so. | Any failover or dry run whose jobs have an unknown loss says to submit them again. One that promotes only jobs no longer says that it has nothing to promote. | `TestAFailoverThatMayDropJobsSaysToSubmitThemAgain` |
 | Its dry run, and status, said "no standby to promote". | The forecast had its own rule for which copy takes over, and that lacked the [fallback](5500-a-kept-standby-could-not-be-promoted.md). | It shares `Span.Heir` with the directory. | `TestForecasts` |
+| In a run of that failover on real processes, each figure of the dry run's forecast stood under the wrong heading. | A rename had put a space in one heading, and spaces separate them. | It is `NEW-HOME`. | `TestAForecastsFiguresAreUnderTheirHeadings` |
 | `node vouch` just after a restart was refused with `not_joined`, and advised `cell init`. | A node has no map until its store is open, and had one message for that and for a new cell. | A node whose folder names a cell says that it is starting. The command waits for each node that it names, until `--timeout`. | `TestANodeThatIsRestartingAdvisesNoNewCell`, `TestAVouchWaitsForANodeThatIsStarting` |
 
 Two more were leads in [5008](5008-independent-tests-of-the-release-and-its-fixes.md).

@@ -78,7 +78,7 @@ func (a *app) forecast(ctx context.Context, cell string) (found *adminapi.Foreca
 
 func writeForecast(w io.Writer, f adminapi.Forecast) {
 	fmt.Fprintf(w, "\nIts load is %s requests/s. Room for it: %s.\n", lostLoad(f), room(f))
-	columns(w, "NEW HOME SPANS OWN ADOPTS CAPACITY ROOM", f.NewHomes, func(h adminapi.NewHome) []any {
+	columns(w, "NEW-HOME SPANS OWN ADOPTS CAPACITY ROOM", f.NewHomes, func(h adminapi.NewHome) []any {
 		return []any{h.Cell, h.Spans, h.Own, h.Adopts, h.Capacity, h.Room}
 	})
 	fmt.Fprintf(w, "New standbys need %s of disk, and %s is free.\n", size(f.Bytes), size(f.FreeBytes))
