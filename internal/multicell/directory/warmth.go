@@ -53,8 +53,8 @@ func (l ledger) unconfirmed(s fleet.Span) string {
 	if s.Standby == nil && !l.accountedFor(s.Home.Cell) {
 		return s.Home.Cell
 	}
-	if fallsBack(s) && !l.accountedFor(heir(s).Cell) {
-		return heir(s).Cell
+	if fallsBack(s) && !l.accountedFor(s.Heir().Cell) {
+		return s.Heir().Cell
 	}
 	return ""
 }
