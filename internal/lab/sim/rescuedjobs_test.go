@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -59,4 +60,63 @@ func TestStoryAJobWaitsForASilentStandbyThatHasIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A cell is failed over in a fleet of two, and returns only after the other has been restored.
+// See journal/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
+func TestStoryAnAdoptionTakesJobsFromTheLaterOfTwoCopies(t *testing.T) {
+	for name, c := range map[string]struct{ homeIsLost, restoredIsLater bool }{
+		"the old standby is later": {},
+		"the old home is later":    {homeIsLost: true},
+		"the restored is later":    {restoredIsLater: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, service *jobcheck.Order) {
+				restored, lost := sc.home, sc.standby
+				if c.homeIsLost {
+					restored, lost = lost, restored
+				}
+				service.Spec.Count = 0
+				disks, count := restored.backUp(), 0
+				sc.acceptJob(service)
+				lost.each((*machine).cutPower)
+				sc.mustFailOverAtAnyCost(lost)
+				sc.wait(20 * time.Second)
+				if sc.scaleJob(service, 1); c.restoredIsLater {
+					disks, count = restored.backUp(), 1
+				}
+				sc.scaleJob(service, 2)
+				sc.wait(markTime)
+				restored.restore(disks)
+				restored.calm()
+				lost.each((*machine).start)
+				sc.wait(10 * time.Second)
+
+				var reply adminapi.Adopted
+				sc.await("the adoption", func() (err error) {
+					reply, err = ask[adminapi.Adopted](sc.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: restored.name})
+					return err
+				})
+				sc.mustHaveJobOf(service, count)
+				sc.must(c.restoredIsLater || slices.Contains(reply.JobsMovedTo, lost.name), "the adoption says %+v", reply)
+				sc.settle()
+				sc.mustHaveJobOf(service, count)
+			})
+		})
+	}
+}
+
+func (sc *scene) scaleJob(o *jobcheck.Order, count int) {
+	sc.await("scaling the job", func() error {
+		_, err := ask[struct{}](sc.owners.home(o.Spec.Name), scheduler.MethodScale, adminapi.ScaleRequest{Name: o.Spec.Name, Count: count})
+		return err
+	})
+}
+
+func (sc *scene) mustHaveJobOf(o *jobcheck.Order, count int) {
+	sc.await("finding the job", func() error {
+		status, err := ask[adminapi.JobStatus](sc.owners.home(o.Spec.Name), scheduler.MethodStatus, adminapi.JobRequest{Name: o.Spec.Name})
+		sc.must(err != nil || status.Count == count, "the job is %+v, and its count should be %d", status, count)
+		return err
+	})
 }

@@ -59,6 +59,20 @@ func (s Span) Predecessor() int {
 	return -1
 }
 
+// KeptJobCopies returns the retired copies that may have accepted jobs which a restored home has lost, if it has no standby
+// to ask. Those are the Fallback, and the Predecessor of a home that has gone back to before its promotion.
+func (s Span) KeptJobCopies(lostPromotion bool) (copies []Copy) {
+	if !s.System() || s.Standby != nil {
+		return nil
+	}
+	for i, r := range slices.Backward(s.RetiredCopies) {
+		if r.Fallback || lostPromotion && i == s.Predecessor() {
+			copies = append(copies, r.Copy)
+		}
+	}
+	return copies
+}
+
 // FormerHome returns the copy that a replaced standby followed, which alone knows how much it was sent, and the follower
 // that has taken its place, or zero. If a failover has replaced that home and its copy has been forgotten, it returns the
 // present home.

@@ -107,8 +107,8 @@ type Span struct {
 	// Unshared is an epoch that began with an adoption, and that no second cell is known to have stored. See NeedsDirectory.
 	Unshared Epoch `json:"unshared,omitempty"`
 
-	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has. The standby
-	// becomes the home as it is, and whatever the home has written since is dropped.
+	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has, or one of its
+	// KeptJobCopies. That becomes the home as it is, and whatever the home has written since is dropped.
 	HomeBehind bool `json:"home_behind,omitempty"`
 
 	// AwaitsStandby says that a span of a table with a lag limit has no standby, and refuses writes until it has one. It is

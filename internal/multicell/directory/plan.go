@@ -107,7 +107,9 @@ func (d *draft) advance(s fleet.Span) {
 	case d.laterHome(s) >= 0:
 		d.beginReinstatement(s)
 	case d.needsRescue(s):
-		d.beginRescue(s)
+		if d.rested(s) {
+			d.beginRescue(s)
+		}
 	case d.opensUnasked(s):
 		d.adoptHome(s, d.Notes[s.ID].OthersStopped, "adopted as it is, because its standby was failed over")
 	case s.Incoming != nil && d.hopeless(s):

@@ -102,6 +102,12 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 			"%s has been adopted, and waits for the directory to store that in a second cell; bring another cell back, or if "+
 				"a silent cell has really stopped, run `cellstone cell adopt %[1]s --others-stopped`", s.Home.Cell)}, true
 	}
+	if kept := s.KeptJobCopies(closure.Incomplete); len(kept) > 0 && (closure.Incomplete || closure.BelowMark) {
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and may lack accepted jobs that %s still has; bring %[2]s back if it is down, "+
+				"and then run `cellstone cell adopt %[1]s`, which takes the jobs from the later copy; while %[2]s is down, that gives them up",
+			s.Home.Cell, kept[0].Cell)}, true
+	}
 	if closure.Incomplete {
 		cause, lacks := "failover", "writes that the old home has"
 		if s.Handover != 0 {

@@ -32,6 +32,9 @@ its spans have no standby to go on from.
 With --not-restored, it opens a cell that has only restarted, and that waits for a
 standby that is down. That drops no write, and the standby is not failed over.
 
+Jobs go on from a later copy instead, if their old standby or old home has kept
+one, and is up. So bring such a cell back first.
+
 If an adopted cell is lost before its spans have new standbys, "cell failover" with
 --accept-unknown-loss goes on from the old standbys' copies.
 
@@ -68,12 +71,17 @@ func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
 	if outcome.Repeat {
 		fmt.Fprintf(w, "%s had been adopted already, so nothing was changed.\n", outcome.Cell)
 	}
-	fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
+	if len(outcome.Spans) > 0 {
+		fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
+	}
 	if len(outcome.KeptIn) > 0 {
 		fmt.Fprintln(w, "Until the spans have new standbys, a failover would drop every write from now on.")
 	}
 	for _, name := range outcome.KeptIn {
 		fmt.Fprintf(w, "%s keeps any writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)
+	}
+	for _, name := range outcome.JobsMovedTo {
+		fmt.Fprintf(w, "Jobs go on from the later copy in %s. Submit again any that `cellstone job list` lacks.\n", name)
 	}
 	if slices.ContainsFunc(outcome.Spans, func(s adminapi.SpanStatus) bool { return s.Table == fleet.JobsTable }) {
 		fmt.Fprintln(w, "It may lack accepted jobs, which no salvage lists. Submit again any that `cellstone job list` lacks.")

@@ -1,0 +1,92 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// No salvage lists jobs, so when their home has lost changes, they move to a copy that has those. A standby takes them with
+// no command. A retired copy takes them only at an adoption, because it lacks the jobs that were accepted after it was retired,
+// and an operator must be told. See journal/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
+
+// A rescue records that an adoption of one cell has moved a span of jobs to a retired copy in another, or is moving it.
+type rescue struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// needsRescue reports whether a span of jobs must move to its standby, because its home has lost changes. A job is
+// accepted only once the standby has it, and a standby that is ahead confirms nothing more. So that standby has every
+// accepted job, which is not true of the keys of other tables. See journal/885-jobs-that-a-restored-home-lost.md.
+func (d *draft) needsRescue(s fleet.Span) bool {
+	return s.System() && s.Standby != nil && d.standbyIsIntact(s) && (d.wentBack(s) || len(d.aheadOfHome(s, *s.Standby)) > 0)
+}
+
+// standbyIsIntact reports whether a span's standby is reporting, and knows of no loss of its own.
+func (d *draft) standbyIsIntact(s fleet.Span) bool {
+	standby := d.standing(s, *s.Standby)
+	return standby.Span == s.ID && !standby.Damaged
+}
+
+// laterCopy returns the retired copy with the latest confirmed change to a span's jobs, if that is later than any in the home.
+// The home has then gone back to before the two parted, so the copy has every accepted job that the home has.
+func (d *draft) laterCopy(s fleet.Span) (later fleet.Copy, found bool) {
+	latest, reported := d.account(s, s.Home.Cell).LastWrites[s.Home.Table]
+	latest = max(latest, 1) // A range that has never been written has that much.
+	for _, c := range s.KeptJobCopies(d.lostPromotion(s)) {
+		if last := d.account(s, c.Cell).LastWrites[c.Table]; reported && last > latest {
+			later, latest, found = c, last, true
+		}
+	}
+	return later, found
+}
+
+// checkKeptJobs refuses to adopt a span while a cell that may be up has yet to say what jobs it keeps.
+func (d *draft) checkKeptJobs(s fleet.Span) error {
+	for _, c := range s.KeptJobCopies(d.lostPromotion(s)) {
+		if d.silence(c.Cell) < liveFor && !d.account(s, c.Cell).Enacted {
+			return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s may have accepted jobs that %s has lost, and has yet to read them", c.Cell, s.Home.Cell).
+				Advise("Wait for %s. To give those jobs up, stop its nodes, and run this again.", c.Cell)
+		}
+	}
+	return nil
+}
+
+// rescuer returns the copy that can take over a span that is frozen for a rescue. Both cells have then enacted the freeze.
+func (d *draft) rescuer(s fleet.Span) (_ fleet.Copy, ready bool) {
+	stopped := d.account(s, s.Home.Cell).Enacted
+	if s.Standby != nil {
+		return s.Standby.Copy, stopped && d.standbyIsIntact(s) && d.followersVerified(s)
+	}
+	later, found := d.laterCopy(s)
+	return later, stopped && found && d.account(s, later.Cell).Enacted
+}
+
+func (d *draft) beginRescue(s fleet.Span) {
+	d.amend(s, func(n *note) { n.To = "" })
+	s.Phase = fleet.Frozen
+	s.HomeBehind = true
+	s.Incoming = nil
+	d.put(s, "frozen, because its home has lost changes to jobs")
+}
+
+// finishRescue makes the rescuer the home. The span is then backfilled like any other that has no standby.
+func (d *draft) finishRescue(s fleet.Span) {
+	switch home, ready := d.rescuer(s); {
+	case ready:
+		d.Notes[s.ID] = note{Origin: d.originAfter(s, home.Cell), Began: d.reading(), Rescue: d.Notes[s.ID].Rescue}
+		s.Epoch++
+		s.Began = d.wall
+		s.Phase = fleet.Serving
+		s.Handover = s.Revision
+		s.Home = home
+		s.RetiredCopies = slices.DeleteFunc(withoutFallback(s).RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == home })
+		s.Standby = nil
+		d.put(s, "moved to the copy that has its jobs")
+	case d.age(s) >= d.pace.Silence:
+		d.amend(s, func(n *note) { n.Setbacks, n.Rescue = n.Setbacks+1, rescue{} })
+		d.resume(s, "move put off")
+	}
+}
