@@ -113,14 +113,18 @@ func (s *Scheduler) rooms(t *actor.Task, wants []engine.Want) ([]engine.Room, er
 // poll returns the cells that have a node large enough for a job, those with the
 // most room first. It fails if it is sure that there is none, or if all that it knows of
 // refuse the job's submitter. Unless the job is to be spread over cells, it asks no further than it must.
-func (s *Scheduler) poll(t *actor.Task, spec job.Spec) (cells []string, err error) {
+//
+// With mustFit, a node that has yet to report does not count. A new job can queue until then, but an update would stop a
+// service's tasks for a version that may never start.
+func (s *Scheduler) poll(t *actor.Task, spec job.Spec, mustFit bool) (cells []string, err error) {
 	wants := []engine.Want{{Demand: engine.DemandOf(spec), Count: spec.Count}}
 	rooms := map[string]engine.Room{s.config.Name: s.board(t).Rooms(wants)[0]}
 	names, spread := s.cellsIn(spec.Region), slices.Contains(spec.Spread, job.OverCells)
 	if len(names) == 0 {
 		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_region", "no cell is in region %q", spec.Region).Advise("`cellstone status` shows the regions.")
 	}
-	if rooms[s.config.Name].Fits && !spread {
+	fits := func(name string) bool { return rooms[name].Fits && !(mustFit && rooms[name].Assumed) }
+	if fits(s.config.Name) && !spread {
 		return nil, nil
 	}
 	actor.Each(t, names, func(t *actor.Task, name string) {
@@ -128,7 +132,7 @@ func (s *Scheduler) poll(t *actor.Task, spec job.Spec) (cells []string, err erro
 			rooms[name] = answer[0]
 		}
 	})
-	cells = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !rooms[name].Fits })
+	cells = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !fits(name) })
 	slices.SortStableFunc(cells, func(a, b string) int { return cmp.Compare(rooms[b].Count, rooms[a].Count) })
 	unsure := slices.ContainsFunc(names, func(name string) bool { r, answered := rooms[name]; return !answered || r.Unreported })
 	switch {
@@ -136,6 +140,9 @@ func (s *Scheduler) poll(t *actor.Task, spec job.Spec) (cells []string, err erro
 		return cells, nil
 	case slices.ContainsFunc(names, func(name string) bool { return rooms[name].TrustedOnly }):
 		return nil, onlyForAdmins(unsure)
+	case unsure && mustFit:
+		return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no node is known to be able to run the new version of %s, and some have yet to report", spec.Name).
+			Advise("Try again when they have. `cellstone status` shows the nodes and cells that are down.")
 	case unsure:
 		return nil, nil
 	}

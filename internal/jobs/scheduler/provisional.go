@@ -168,7 +168,7 @@ func (s *Scheduler) replay(t *actor.Task, req replay) (result replayResult, err 
 	r := req.Request
 	var cells []string
 	if r.Submit != nil && slices.Contains(r.Submit.Spec.Spread, job.OverCells) {
-		cells, _ = s.poll(t, r.Submit.Spec) // It was accepted, so it may queue.
+		cells, _ = s.poll(t, r.Submit.Spec, false) // It was accepted, so it may queue.
 	} else if r.Count != nil {
 		cells = s.cellsToSpreadOver(t, r.Name)
 	}

@@ -44,6 +44,9 @@ type Room struct {
 
 	// Unreported is set if some node that could serve the pool has not been heard from.
 	Unreported bool `json:"unreported,omitempty"`
+
+	// Assumed is set if Fits rests only on such nodes.
+	Assumed bool `json:"assumed,omitempty"`
 }
 
 // Jams counts the times that Place has found a new want.
@@ -183,7 +186,8 @@ func (b *Board) measure(d Demand) (r Room) {
 			r.Largest = job.Resources{CPU: max(r.Largest.CPU, all.CPU), Memory: max(r.Largest.Memory, all.Memory)}
 		}
 	}
-	r.Fits = r.Fits || r.Unreported && !r.TrustedOnly
+	r.Assumed = !r.Fits && r.Unreported && !r.TrustedOnly
+	r.Fits = r.Fits || r.Assumed
 	return r
 }
 

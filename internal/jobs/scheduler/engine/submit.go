@@ -69,6 +69,16 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	return repeated || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
 
+// Outgrows reports whether a spec would update a running service to a version that the nodes which can run the present one
+// may not take.
+func (d *Shard) Outgrows(spec job.Spec) bool {
+	p := d.parts[spec.Name]
+	if p == nil || p.Outcome != "" || p.Spec.Kind != job.Service || spec.Kind != job.Service {
+		return false
+	}
+	return !covers(p.Spec.Needs(), spec.Needs()) || spec.Delegation.Untrusted && !p.Spec.Delegation.Untrusted
+}
+
 // Authorize refuses a caller who wants to update, scale or stop a job, or to reuse its name, and who lacks some of the
 // table rights of its tasks. An update or a scaling can start tasks of any version that is still running, with the
 // rights of that version. And whoever takes a name gets the callers that look it up.
