@@ -76,6 +76,15 @@ func (g *forwarders) clientFor(token string) (c *client.Client, release func(), 
 	return f.client, func() { g.release(f) }, nil
 }
 
+// closeClient ends the calls that are being made with a token.
+func (g *forwarders) closeClient(token string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.byToken[token] != nil {
+		g.drop(token)
+	}
+}
+
 func (g *forwarders) acquire(token string) (f *forwarder, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

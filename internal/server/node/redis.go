@@ -15,7 +15,8 @@ func (d *listeners) openRedis() {
 	d.redis = redis.New(redis.Config{
 		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
 		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic,
-		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
+		CloseClient: func(token string) { d.forwarders.closeClient(token) },
+		ClientFor:   func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
 
@@ -65,6 +66,20 @@ func (b batch) end(err error) {
 	for _, u := range b {
 		u.end(err)
 	}
+}
+
+// refuse ends units that were never sent, because of the trouble that those before them met.
+func (b batch) refuse(trouble error) {
+	if len(b) > 0 {
+		b.end(as(client.ErrRefused, trouble))
+	}
+}
+
+// isAboutToken reports whether an error is of one token alone: a node rejected it, or its client was closed.
+func isAboutToken(err error) bool {
+	const clientClosed = "client_closed"
+	code := reasonOf(err).Code
+	return code == wire.RejectToken || code == wire.RejectForbidden || code == clientClosed
 }
 
 // refusesOnlyWrites reports whether a range turned a request away for a reason that spares its reads.
@@ -209,7 +224,7 @@ func (b batch) runInHalves(done func(error)) {
 			back.run(done)
 			return
 		}
-		back.end(as(client.ErrRefused, trouble))
+		back.refuse(trouble)
 		done(trouble)
 	})
 }

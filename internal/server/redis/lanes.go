@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cellstone/cellstone/client"
@@ -64,22 +65,31 @@ func (l *lanes) enter(units []unit) {
 }
 
 func (l *lanes) send(b batch) {
-	key := b[0].laneKey()
-	b.run(func(trouble error) { l.advance(key, trouble) })
+	key, sender := b[0].laneKey(), b[0].call.login.client
+	b.run(func(trouble error) { l.advance(key, sender, trouble) })
 }
 
-// advance follows a batch. If that met trouble, all that waited behind it is refused:
-// it would wait as long again, and might overtake a write whose outcome is unknown.
-func (l *lanes) advance(key laneKey, trouble error) {
+// advance follows a batch. If that met trouble, what waited behind it is refused: it would wait as long again, and
+// might overtake a write whose outcome is unknown. Trouble with the sender's token spares the other tokens.
+func (l *lanes) advance(key laneKey, sender *client.Client, trouble error) {
 	l.mu.Lock()
 	lane := l.busy[key]
 	waiting := lane.waiting
-	if len(waiting) == 0 || trouble != nil {
+	var refused batch
+	if trouble != nil {
+		sparesOthers := isAboutToken(trouble)
+		waiting = slices.DeleteFunc(waiting, func(u *unit) bool {
+			isRefused := !sparesOthers || u.call.login.client == sender
+			if isRefused {
+				refused = append(refused, u)
+			}
+			return isRefused
+		})
+	}
+	if len(waiting) == 0 {
 		delete(l.busy, key)
 		l.mu.Unlock()
-		if trouble != nil {
-			batch(waiting).end(as(client.ErrRefused, trouble))
-		}
+		refused.refuse(trouble)
 		return
 	}
 	next, rest := nextBatch(waiting, lane.reads)
@@ -89,6 +99,7 @@ func (l *lanes) advance(key laneKey, trouble error) {
 	}
 	lane.waiting = rest
 	l.mu.Unlock()
+	refused.refuse(trouble)
 	late.end(errWaitedTooLong)
 	l.send(next)
 }

@@ -44,6 +44,9 @@ type Config struct {
 	// ClientFor lends a client that has a token which the Gate has accepted.
 	ClientFor func(token string) (c *client.Client, release func(), err error)
 
+	// CloseClient ends the calls of the client for a token that has been revoked.
+	CloseClient func(token string)
+
 	// Timeout is how long a command may take, from its arrival to its answer.
 	Timeout time.Duration
 

@@ -67,7 +67,12 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		return resp.Errorf("REFUSED %v", err)
 	}
 	c.logOut()
-	unwatch := c.listener.cfg.Gate.Watch(grant, func() { c.socket.Close() })
+	unwatch := c.listener.cfg.Gate.Watch(grant, func() {
+		c.socket.Close()
+		if grant.Task == nil { // Its batch would be retried while other tokens wait in its lane.
+			go c.listener.cfg.CloseClient(token)
+		}
+	})
 	c.login = &login{
 		client: store, table: store.Table(table), task: grant.Task != nil,
 		mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table),

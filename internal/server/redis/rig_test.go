@@ -2,6 +2,7 @@ package redis_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -71,7 +72,9 @@ type rig struct {
 
 	deafness sync.RWMutex // While it is held, the listener hears nothing from the cell.
 	revoked  context.Context
-	revoke   func()
+	revoke   func() // It revokes the token "admin".
+
+	ownClients map[string]*client.Client // By token. The other tokens share one.
 
 	// wrongClock, unless it is zero, says that the listener has no cell time, and by how much its own clock is ahead.
 	wrongClock atomic.Int64
@@ -105,7 +108,14 @@ func (r *rig) listen(t testing.TB, timeout time.Duration, cell client.Config) {
 	must(t, err)
 	r.Listener = redis.New(redis.Config{
 		Gate: r, Timeout: timeout,
-		ClientFor:   func(string) (*client.Client, func(), error) { return store, func() {}, nil },
+		CloseClient: func(token string) {
+			if own := r.ownClients[token]; own != nil {
+				own.Close()
+			}
+		},
+		ClientFor: func(token string) (*client.Client, func(), error) {
+			return cmp.Or(r.ownClients[token], store), func() {}, nil
+		},
 		Now:         func() time.Time { return time.Now().Add(time.Duration(r.wrongClock.Load())) },
 		HasCellTime: func() bool { return r.wrongClock.Load() == 0 },
 	})
@@ -134,6 +144,7 @@ func (r *rig) listen(t testing.TB, timeout time.Duration, cell client.Config) {
 func (r *rig) Check(token string) (access.Grant, error) {
 	role, ok := map[string]access.Role{
 		"admin": access.RoleAdmin, "join": access.RoleJoin, "reader": access.Read("default"), "orders": access.Write("orders"),
+		"writer": access.Write("default"),
 	}[token]
 	if !ok {
 		return access.Grant{}, access.ErrToken
@@ -141,7 +152,10 @@ func (r *rig) Check(token string) (access.Grant, error) {
 	return access.Grant{Name: token, Roles: []access.Role{role}}, nil
 }
 
-func (r *rig) Watch(_ access.Grant, revoked func()) func() {
+func (r *rig) Watch(g access.Grant, revoked func()) func() {
+	if g.Name != "admin" {
+		return func() {}
+	}
 	stop := context.AfterFunc(r.revoked, revoked)
 	return func() { stop() }
 }

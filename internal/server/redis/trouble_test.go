@@ -96,6 +96,25 @@ func TestRevocationHangsUp(t *testing.T) {
 	c.expectHangUp()
 }
 
+func TestRevokingATokenNeitherHoldsUpNorRefusesAnother(t *testing.T) {
+	// The key's home has heard of the revocation first, so the token's client finds no node that takes it.
+	stuck, err := client.New(client.Config{Addrs: cellAddrs(t), Dial: func(context.Context, string) (net.Conn, error) { return nil, io.EOF }})
+	must(t, err)
+	defer stuck.Close()
+	r, key := &rig{ownClients: map[string]*client.Client{"admin": stuck}}, unique()
+	r.listen(t, time.Hour, client.Config{Addrs: cellAddrs(t)})
+	revoked, valid := r.connect(t), connect(t, "tcp", r.addr)
+	valid.expect("AUTH writer", "+OK")
+	must(t, revoked.send("INCR "+key, "INCR "+key))
+	eventually(t, "the first command is out", func() bool { return r.Waiting() == 1 })
+	must(t, valid.send("INCR "+key))
+	eventually(t, "the other token waits behind it", func() bool { return r.Waiting() == 2 })
+	r.revoke()
+	if replies, err := valid.receiveAll(1); err != nil || replies[0] != ":1" {
+		t.Errorf("the valid token got %q and %v", replies, err)
+	}
+}
+
 func TestKeysExpire(t *testing.T) {
 	c, key := newRig(t, patience).connect(t), unique()
 	c.expect("SET "+key+" 1 PX 50", "+OK")
