@@ -126,7 +126,7 @@ func TestKeepersAgreeAndJobsPushNoFailoverOut(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	for deadline := time.Now().Add(time.Minute); a.book.digest() != b.book.digest(); a.book.sync(t.Context()) {
-		if err := a.compare(t.Context(), server.Listener.Addr().String()); time.Now().After(deadline) {
+		if err := a.compare(t.Context(), gossip.Patience, server.Listener.Addr().String()); time.Now().After(deadline) {
 			t.Fatalf("they still differ: %v", err)
 		}
 	}

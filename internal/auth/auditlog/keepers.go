@@ -18,9 +18,6 @@ const (
 	methodNewest  = NodePrefix + "newest"
 	methodCompare = NodePrefix + "compare"
 	methodTrade   = NodePrefix + "trade"
-
-	// tradePatience lets a new keeper take a whole book over a slow link.
-	tradePatience = 30 * time.Second
 )
 
 // A trade gives some events, and asks for others by their IDs.
@@ -98,20 +95,20 @@ func (l *Log) keepComparing(ctx context.Context) {
 		case <-time.After(gossip.NextRound()):
 		}
 		if circle := l.cfg.Circle(); circle.InGroup {
-			gossip.Each(append(gossip.Pick(circle.Group, 1), circle.Abroad()...), func(addr string) error { return l.compare(ctx, addr) })
+			gossip.Each(append(gossip.Pick(circle.Group, 1), circle.Abroad()...), func(addr string) error { return l.compare(ctx, gossip.Patience, addr) })
 		}
 	}
 }
 
 // compare leaves two keepers with all that either had.
-func (l *Log) compare(ctx context.Context, addr string) error {
+func (l *Log) compare(ctx context.Context, patience time.Duration, addr string) error {
 	var theirs *index
-	if err := l.cfg.Caller.Call(ctx, gossip.Patience, addr, methodCompare, l.book.digest(), &theirs); err != nil || theirs == nil {
+	if err := l.cfg.Caller.Call(ctx, patience, addr, methodCompare, l.book.digest(), &theirs); err != nil || theirs == nil {
 		return err
 	}
 	var got []adminapi.Event
 	ours := l.book.index()
-	err := l.cfg.Caller.Call(ctx, tradePatience, addr, methodTrade, trade{Give: l.book.find(ours.beyond(*theirs)), Want: theirs.beyond(ours)}, &got)
+	err := l.cfg.Caller.Call(ctx, gossip.SlowPatience, addr, methodTrade, trade{Give: l.book.find(ours.beyond(*theirs)), Want: theirs.beyond(ours)}, &got)
 	l.book.merge(got)
 	return err
 }

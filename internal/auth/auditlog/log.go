@@ -70,6 +70,9 @@ func (l *Log) Run(ctx context.Context) {
 	parts.Go(func() { l.book.keepSaved(ctx, l.cfg.Logger) })
 	parts.Go(func() { l.keepHandingOver(ctx) })
 	parts.Go(func() { l.keepComparing(ctx) })
+	parts.Go(func() {
+		gossip.CallAbroadSlowly(ctx, l.cfg.Circle, func(patience time.Duration, addr string) error { return l.compare(ctx, patience, addr) })
+	})
 	parts.Wait()
 }
 

@@ -119,6 +119,10 @@ func (w *Manager) Run(ctx context.Context) error {
 	w.catchUp(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return every(ctx, w.gossip) })
+	group.Go(func() error {
+		gossip.CallAbroadSlowly(ctx, w.fleet.Circle, func(patience time.Duration, addr string) error { return w.swapAbroad(ctx, patience, addr) })
+		return nil
+	})
 	if w.SpeaksTLS() {
 		group.Go(func() error { return every(ctx, w.renew) })
 		group.Go(func() error { return w.askForTime(ctx) })

@@ -118,7 +118,7 @@ func (w *Manager) askForTime(ctx context.Context) error {
 		addrs := slices.Concat(gossip.Pick(circle.Cell, firstPartners), gossip.Pick(w.cfg.Contacts, firstPartners))
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == w.cfg.Addr })
 		gossip.Each(addrs, func(addr string) error {
-			_, err := w.tell(ctx, addr, telling{})
+			_, err := w.tell(ctx, gossip.Patience, addr, telling{})
 			return err
 		})
 		select {

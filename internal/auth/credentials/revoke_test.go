@@ -95,7 +95,7 @@ func (p *peer) accepts(token string) bool {
 func (p *peer) heal() {
 	p.cutOff.Store(false)
 	for _, addr := range p.others {
-		if _, _, err := p.swap(p.t.Context(), addr); err != nil {
+		if _, _, err := p.swap(p.t.Context(), gossip.Patience, addr); err != nil {
 			p.t.Fatal(err)
 		}
 	}
@@ -283,6 +283,49 @@ func TestARestartedNodeAsksItsWholeCellIfThoseThatItJoinsAreDown(t *testing.T) {
 	restarted.others, restarted.caughtUp = restarted.others[:1], make(chan struct{})
 	if restarted.catchUp(t.Context()); restarted.accepts(token) {
 		t.Error("the revoked token was accepted")
+	}
+}
+
+// abroad is the fleet of a node that has no neighbors, and speaks to the directory.
+type abroad struct {
+	noPeers
+	directory []string
+}
+
+func (a abroad) Circle() gossip.Circle { return gossip.Circle{InGroup: true, Directory: a.directory} }
+
+const slowRoundTrip = 2500 * time.Millisecond
+
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Write(p []byte) (int, error) {
+	time.Sleep(slowRoundTrip)
+	return c.Conn.Write(p)
+}
+
+func TestTokensAndRevocationsCrossAVerySlowLink(t *testing.T) {
+	peers := startPeers(t, 2)
+	near, far := peers[0], peers[1]
+	old := near.create("old", "look", 0)
+	far.cutOff.Store(true)
+	fresh := near.create("fresh", "look", 0)
+	near.wantRevoke("old", "ok")
+	if !far.accepts(old) || far.accepts(fresh) {
+		t.Fatal("the news has crossed the cut")
+	}
+	far.fleet, far.caughtUp = abroad{directory: far.others}, make(chan struct{})
+	far.caller = gossip.NewCaller(func(ctx context.Context, addr string) (net.Conn, error) {
+		time.Sleep(2 * slowRoundTrip) // The handshakes of TCP and TLS.
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return slowConn{conn}, err
+	}, "")
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { far.Run(t.Context()) })
+	for deadline := time.Now().Add(2 * time.Minute); far.accepts(old) || !far.accepts(fresh); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the revoked token is accepted: %v; the new one: %v", far.accepts(old), far.accepts(fresh))
+		}
 	}
 }
 

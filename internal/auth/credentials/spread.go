@@ -66,8 +66,7 @@ func (w *Manager) hear(ctx context.Context, t telling) (h hearing, err error) {
 	return h, err
 }
 
-func (w *Manager) tell(ctx context.Context, addr string, t telling) (h hearing, err error) {
-	patience := gossip.Patience
+func (w *Manager) tell(ctx context.Context, patience time.Duration, addr string, t telling) (h hearing, err error) {
 	if t.Relay {
 		patience *= 2
 	}
@@ -81,8 +80,8 @@ func (w *Manager) tell(ctx context.Context, addr string, t telling) (h hearing, 
 }
 
 // swap leaves both nodes with all that either knew. It returns what was news here, and whether the other had caught up.
-func (w *Manager) swap(ctx context.Context, addr string) (news access.Keyring, caughtUp bool, err error) {
-	h, err := w.tell(ctx, addr, telling{Digest: w.ring.get().Sum})
+func (w *Manager) swap(ctx context.Context, patience time.Duration, addr string) (news access.Keyring, caughtUp bool, err error) {
+	h, err := w.tell(ctx, patience, addr, telling{Digest: w.ring.get().Sum})
 	if err != nil {
 		return news, false, err
 	}
@@ -90,7 +89,7 @@ func (w *Manager) swap(ctx context.Context, addr string) (news access.Keyring, c
 	if h.Keyring != nil {
 		news = w.learn(*h.Keyring)
 		if lacking := w.ring.get().Since(*h.Keyring); !lacking.Empty() {
-			w.tell(ctx, addr, telling{News: lacking})
+			w.tell(ctx, patience, addr, telling{News: lacking})
 		}
 	}
 	return news, !h.Starting, nil
@@ -105,7 +104,7 @@ func (w *Manager) catchUp(ctx context.Context) {
 	defer done()
 	defer context.AfterFunc(ctx, done)() // Even if the disk hangs.
 	ask := func(addr string) error {
-		_, caughtUp, err := w.swap(ctx, addr)
+		_, caughtUp, err := w.swap(ctx, gossip.Patience, addr)
 		if caughtUp {
 			done()
 		}
@@ -140,18 +139,27 @@ func (w *Manager) gossip(ctx context.Context) error {
 	defer w.saveContacts(circle)
 	abroad := circle.Abroad()
 	reached, _ := gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
-		news, _, err := w.swap(ctx, addr)
-		if !news.Empty() && slices.Contains(abroad, addr) {
-			w.tellCell(ctx, message{news: news})
+		if slices.Contains(abroad, addr) {
+			return w.swapAbroad(ctx, gossip.Patience, addr)
 		}
+		_, _, err := w.swap(ctx, gossip.Patience, addr)
 		return err
 	})
 	if len(reached) == 0 { // Its cell may have been shut out, and those who heard of that have exited.
 		for _, addr := range gossip.Pick(circle.Directory, 1) {
-			w.swap(ctx, addr)
+			w.swap(ctx, gossip.Patience, addr)
 		}
 	}
 	return nil
+}
+
+// swapAbroad swaps with a node of another cell, and tells this cell the news.
+func (w *Manager) swapAbroad(ctx context.Context, patience time.Duration, addr string) error {
+	news, _, err := w.swap(ctx, patience, addr)
+	if !news.Empty() {
+		w.tellCell(ctx, message{news: news})
+	}
+	return err
 }
 
 func (w *Manager) removals() access.Keyring {
@@ -223,7 +231,7 @@ func (w *Manager) deliver(ctx context.Context, addr string, m message, relay boo
 	if m.asks {
 		t.Digest = w.ring.get().Sum
 	}
-	h, err := w.tell(ctx, addr, t)
+	h, err := w.tell(ctx, gossip.Patience, addr, t)
 	if h.Keyring != nil {
 		w.learn(*h.Keyring)
 	}

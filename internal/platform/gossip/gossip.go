@@ -24,6 +24,9 @@ const (
 	// Patience is enough for a handshake and a call between continents.
 	Patience = 2 * time.Second
 
+	// SlowPatience is enough for them across a saturated link. It is for calls that hold up nothing else.
+	SlowPatience = 30 * time.Second
+
 	// MaxMessageSize fits a whole keyring, or all events.
 	MaxMessageSize = 64 << 20
 
@@ -65,6 +68,19 @@ func Pick(addrs []string, n int) []string {
 // NextRound returns the time until the next round, varied so that nodes fall out of step.
 func NextRound() time.Duration { return Interval*3/4 + rand.N(Interval/2) }
 
+// CallAbroadSlowly calls the partners in other cells in each round, until ctx ends. It runs beside the usual rounds, which
+// must not wait long for a dead partner, and so never get an answer across a very slow link.
+func CallAbroadSlowly(ctx context.Context, circle func() Circle, call func(patience time.Duration, addr string) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(NextRound()):
+		}
+		Each(circle().Abroad(), func(addr string) error { return call(SlowPatience, addr) })
+	}
+}
+
 // A Caller calls other nodes as a node.
 type Caller struct {
 	secret string
@@ -76,7 +92,7 @@ type Caller struct {
 func NewCaller(dial wire.DialFunc, secret string) *Caller {
 	return &Caller{secret, &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, 2*Patience) // A dial outlives its call.
+			ctx, cancel := context.WithTimeout(ctx, SlowPatience) // A dial outlives its call.
 			defer cancel()
 			return dial(ctx, addr)
 		},
