@@ -5,7 +5,8 @@ package rangeclient
 // Raft keeps a range available through one cut link, and has no reason to move its leader. But a stream's receiver must
 // reach the leader of every range of its stream, in both cells, so without a second path one cut link would stop the whole
 // stream for as long as the cut lasted. The second path is a relay: another node of the caller's own cell connects to the
-// target and copies bytes in both directions (see wire.Hello.RelayTo).
+// target and copies bytes in both directions (see wire.Hello.RelayTo). Urgent commands, on which leases and the permits of
+// tasks depend, also try a node of the target's cell, in case the target has lost its route to the caller's whole cell.
 //
 // A node that is slow must not be taken for a link that is cut, because changing the path interrupts the commands that are
 // in flight. So silence alone changes nothing. It starts a path check, which dials the target again, first directly and
@@ -32,7 +33,7 @@ const (
 	// relayHeadStart is the delay between the dials of one path check. RFC 8305 recommends 250 ms.
 	relayHeadStart = 250 * time.Millisecond
 
-	// maxRelays is how many relays one path check tries, since any of them may be dead too.
+	// maxRelays is how many nodes of its own cell one path check tries, since any of them may be dead too.
 	maxRelays = 3
 
 	// idleWait is how long a healthy relayed connection is given to finish its commands before a direct one replaces it.
@@ -50,9 +51,9 @@ func (o *cellConn) checkPath(l line, now time.Time) {
 	if o.cfg.Relays == nil || !o.checks.begin(l, now) {
 		return
 	}
-	hello, slowness := o.hello(), o.checks.slowness(now)
+	hello, slowness, neighbors := o.hello(), o.checks.slowness(now), o.routeTable.seeds
 	go func() {
-		found := o.dialAnyPath(l.addr, hello, slowness)
+		found := o.dialAnyPath(l.addr, o.relaysFor(l, neighbors), hello, slowness)
 		pause := minCheckPause
 		if found.conn != nil {
 			switched := o.switchPath(l, found)
@@ -74,11 +75,24 @@ func (o *cellConn) checkIfHealed(k *link, now time.Time) {
 	}
 }
 
+// relaysFor chooses the relays for one path check, in the order in which to try them. Neighbors are nodes of the target's cell.
+func (o *cellConn) relaysFor(l line, neighbors []string) []string {
+	pick := func(addrs []string, n int) []string {
+		addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == l.addr })
+		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+		return addrs[:min(len(addrs), n)]
+	}
+	own := o.cfg.Relays()
+	relays := pick(own, maxRelays)
+	if l.class == urgent && !slices.Contains(own, l.addr) {
+		relays = append(relays, pick(neighbors, 1)...)
+	}
+	return relays
+}
+
 // dialAnyPath returns the first path to addr on which the node accepts the hello, or a zero path if there is none.
-func (o *cellConn) dialAnyPath(addr string, hello wire.Hello, slowness time.Duration) path {
-	relays := slices.DeleteFunc(slices.Clone(o.cfg.Relays()), func(relay string) bool { return relay == addr })
-	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-	candidates := append([]string{""}, relays[:min(len(relays), maxRelays)]...)
+func (o *cellConn) dialAnyPath(addr string, relays []string, hello wire.Hello, slowness time.Duration) path {
+	candidates := append([]string{""}, relays...)
 
 	ctx, cancel := context.WithTimeout(o.ctx, connectTimeout+slowness)
 	defer cancel()

@@ -74,6 +74,20 @@ func TestEachClassFindsItsOwnRelay(t *testing.T) {
 	})
 }
 
+// A task's permit comes from the scheduler of its cell, whose machine may have lost its route to the cell that asks.
+func TestCallsReachANodeThatOnlyItsNeighborsReach(t *testing.T) {
+	story(t, 80*time.Millisecond, func(t *testing.T, f *farCell) {
+		f.with(func() { f.cut["a"], f.cutOff, f.neighbors = true, true, []string{"b"} })
+		began := time.Now()
+		if r := <-f.send(kv.Call, 1, 0); r.Code != kv.OK {
+			wantCode(t, <-f.send(kv.Call, 1, 0), kv.OK)
+		}
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("it took %v to find the relay", took)
+		}
+	})
+}
+
 // A node that is slow to answer on one connection still accepts a new one, directly and through a relay. Changing
 // the path would interrupt its commands for nothing.
 func TestASlowNodeIsNotACutLink(t *testing.T) {

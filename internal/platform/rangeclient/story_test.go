@@ -29,17 +29,19 @@ type farCell struct {
 
 	perByteSent atomic.Int64 // Nanoseconds, on each connection, toward the nodes.
 
-	mu      sync.Mutex
-	leader  string
-	term    uint64
-	dead    map[string]bool
-	silent  map[string]bool
-	cut     map[string]bool // Direct connections to these carry nothing. The node "relay" still reaches them.
-	relayed int             // How many commands have come through the relay.
-	conns   map[string][]net.Conn
-	ran     []uint64 // The Seq of each command that a leader ran.
-	locates int
-	ranges  uint64 // How many ranges table 8 has.
+	mu        sync.Mutex
+	leader    string
+	term      uint64
+	dead      map[string]bool
+	silent    map[string]bool
+	cut       map[string]bool // Direct connections to these carry nothing. The node "relay" still reaches them.
+	cutOff    bool            // The caller's whole cell cannot reach the nodes that are cut. Only their neighbors can.
+	relayed   int             // How many commands have come through the relay.
+	neighbors []string        // Other nodes that the caller has been told of.
+	conns     map[string][]net.Conn
+	ran       []uint64 // The Seq of each command that a leader ran.
+	locates   int
+	ranges    uint64 // How many ranges table 8 has.
 }
 
 func story(t *testing.T, roundTrip time.Duration, run func(*testing.T, *farCell)) {
@@ -48,9 +50,13 @@ func story(t *testing.T, roundTrip time.Duration, run func(*testing.T, *farCell)
 		f.cut = map[string]bool{}
 		ctx, cancel := context.WithCancel(t.Context())
 		f.Client = New(ctx, Config{
-			Dial:    f.dial,
-			Resolve: func(string) (string, []string) { return "id", []string{"a"} },
-			Relays:  func() []string { return []string{"relay"} },
+			Dial: f.dial,
+			Resolve: func(string) (string, []string) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				return "id", append([]string{"a"}, f.neighbors...)
+			},
+			Relays: func() []string { return []string{"relay"} },
 		})
 		wantCode(t, <-f.send(kv.Control, 0, 0), kv.OK)
 		run(t, f)
@@ -110,6 +116,7 @@ func (f *farCell) serve(name string, conn net.Conn) {
 	go f.trickle(conn, replies)
 	hello, err := wire.ReadHello(conn)
 	relayed := hello.RelayTo != ""
+	viaOwnCell := name == "relay"
 	if relayed {
 		name = hello.RelayTo
 	}
@@ -124,7 +131,7 @@ func (f *farCell) serve(name string, conn net.Conn) {
 			if relayed && kind == wire.KindCommands {
 				f.relayed++
 			}
-			if !f.silent[name] && (relayed || !f.cut[name]) {
+			if !f.silent[name] && (relayed && !(viaOwnCell && f.cutOff) || !f.cut[name]) {
 				replies <- reply{f.answer(name, kind, body), time.Now().Add(f.roundTrip)}
 			}
 		})
