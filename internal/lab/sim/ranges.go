@@ -58,11 +58,16 @@ func newRanges(s *site) *ranges {
 // at returns the range that holds a position, or nil if none has started.
 func (rs *ranges) at(table keyspace.TableID, p keyspace.Position) (found *history) {
 	for _, h := range rs.all {
-		if h.Bounds.Contains(table, p) && (found == nil || h.Generation > found.Generation) {
+		if h.Bounds.Contains(table, p) && (found == nil || h.Generation > found.Generation || h.Generation == found.Generation && rs.isMapped(h)) {
 			found = h
 		}
 	}
 	return found
+}
+
+// isMapped tells a range from an earlier one with the same keys, which the map lost when it went back.
+func (rs *ranges) isMapped(h *history) bool {
+	return rs.site.latest != nil && slices.ContainsFunc(rs.site.latest.Ranges, func(p cell.Placement) bool { return p.ID == h.ID })
 }
 
 func (rs *ranges) observe(m *machine, statusReport cell.StatusReport) {
