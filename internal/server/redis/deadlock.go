@@ -70,6 +70,8 @@ func (c *conn) shed(name string) {
 	c.held = 0
 	c.listener.noteFailure(commands[name].needs == writing, errUnread)
 	c.out.addRepeated(unreadRefusal)
+	// The client reads once it has written everything. If it were cut off before that, it would send it all again.
+	newImpatientWriter(c.socket, c.listener.cfg.Timeout).renew()
 }
 
 // addRepeated adds a reply that is the same for all the commands of a run, in one slot however long the run is.

@@ -64,6 +64,23 @@ func TestAnyNumberOfCommandsCanBeRefusedForUnreadReplies(t *testing.T) {
 	c.expect("ECHO last", `"last"`)
 }
 
+// A connection that takes no reply is closed after a minute, but this client is still writing.
+func TestAPipelineMayTakeOverAMinuteToWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for over a minute")
+	}
+	t.Parallel()
+	c, sent := newRig(t, 4*time.Second).connect(t), overflows
+	must(t, c.send(slices.Repeat([]string{overflow}, overflows)...))
+	for began := time.Now(); time.Since(began) < 65*time.Second; sent++ {
+		must(t, c.send(overflow))
+		time.Sleep(50 * time.Millisecond)
+	}
+	_, err := c.receiveAll(sent)
+	must(t, err)
+	c.expect("ECHO last", `"last"`)
+}
+
 func TestAClientThatReadsSlowlyWhileItWritesIsNotRefused(t *testing.T) {
 	const timeout = 8 * time.Second
 	c := newRig(t, timeout).connect(t)

@@ -133,7 +133,7 @@ func (o *outbox) close() {
 }
 
 func (o *outbox) send(socket net.Conn, arrivals *Arrivals, timeout time.Duration) {
-	w := bufio.NewWriterSize(impatientWriter{socket, max(writeTimeout, timeout)}, 16<<10)
+	w := bufio.NewWriterSize(newImpatientWriter(socket, timeout), 16<<10)
 	for s, count := o.next(0); count > 0; s, count = o.next(count) {
 		arrivals.beforeReplying()
 		o.holdWhileUndated(s.sentAfter, arrivals, timeout)
@@ -199,7 +199,14 @@ type impatientWriter struct {
 	patience time.Duration
 }
 
+func newImpatientWriter(socket net.Conn, timeout time.Duration) impatientWriter {
+	return impatientWriter{socket, max(writeTimeout, timeout)}
+}
+
+// renew gives the write that is under way, or the next one, its whole time.
+func (w impatientWriter) renew() { w.SetWriteDeadline(time.Now().Add(w.patience)) }
+
 func (w impatientWriter) Write(b []byte) (int, error) {
-	w.SetWriteDeadline(time.Now().Add(w.patience))
+	w.renew()
 	return w.Conn.Write(b)
 }
