@@ -202,7 +202,7 @@ func TestBackupsGoBetweenACellAndAFleet(t *testing.T) {
 	cell.ok("dev", "down", "--destroy")
 	cell.ok("backup", "verify", ofCell)
 
-	fleet := smallFleet(t, "--cells=3", "--tls")
+	fleet := smallFleet(t, "--cells=3", "--tls", "--binary="+fleettest.LargeFleetBinary(t))
 	fleet.subtest("only an admin may", func(sh shell) { sh.refuseWeakToken(ofCell) })
 	fleet.subtest("a damaged backup changes nothing", func(sh shell) { sh.refuseDamaged(ofCell) })
 	fleet.subtest("an interrupted restore is repeated", func(sh shell) { sh.restoreTwice(ofCell) })

@@ -85,7 +85,8 @@ func (sh shell) deleteThroughConnect(addr string, protocol connect.ClientOption)
 func TestTheLargestRequestsAreCommittedStreamedBackedUpAndRestored(t *testing.T) {
 	t.Parallel()
 	defer fleettest.Room(t, 15)()
-	sh, dir, ctx := smallFleet(t, "--cells=2", "--node-flag=--redis-timeout=1m"), t.TempDir(), t.Context()
+	sh := smallFleet(t, "--cells=2", "--node-flag=--redis-timeout=1m", "--binary="+fleettest.LargeFleetBinary(t))
+	dir, ctx := t.TempDir(), t.Context()
 	table := sh.table("default")
 	for i := range largeRows {
 		_, err := table.Put(ctx, largeKey(i), largeValue(i))

@@ -31,13 +31,11 @@ func betweenCells(name, binary string, scenes ...string) drill.Options {
 // raced are the drills of large fleets whose nodes always have the race detector, given the cores.
 var raced = []string{"cell-chaos", "zombie-task"}
 
-// binaryFor leaves the race detector out of the others, unless `scripts/test race` asks for it. It makes
-// a node ten times dearer, and a hundred such nodes keep 32 cores so busy that a drain takes minutes.
 func binaryFor(t *testing.T, name string) string {
-	if os.Getenv("CELLSTONE_RACE_ALL") != "" || runtime.NumCPU() >= 8 && slices.Contains(raced, name) {
+	if runtime.NumCPU() >= 8 && slices.Contains(raced, name) {
 		return fleettest.Binary(t)
 	}
-	return fleettest.PlainBinary(t)
+	return fleettest.LargeFleetBinary(t)
 }
 
 // Most scenes wait out a lease, so a drill is shared among fleets that wait together.

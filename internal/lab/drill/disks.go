@@ -207,10 +207,19 @@ func (s *stage) expectOnlyRefusals() {
 		}
 		return ""
 	}
-	s.await(func(adminapi.Status) string { return tryAll() })
-	for until := time.Now().Add(s.Duration); time.Now().Before(until); s.hold(pollEvery) {
+	s.await(func(adminapi.Status) string {
+		began := time.Now()
 		if problem := tryAll(); problem != "" {
-			s.must(errors.New(problem))
+			return problem
 		}
-	}
+		for until := time.Now().Add(s.Duration); time.Now().Before(until); s.hold(pollEvery) {
+			if problem := tryAll(); problem != "" {
+				if s.hold(starvedAfter); !s.starvedSince(began) {
+					s.must(errors.New(problem))
+				}
+				return problem // An election leaves the outcome of a write unknown, so the whole duration begins again.
+			}
+		}
+		return ""
+	})
 }

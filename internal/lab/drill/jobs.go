@@ -155,6 +155,7 @@ func (s *stage) finishJobs() {
 	ctx, cancel := s.patiently()
 	defer cancel()
 	s.jobRecord = s.jobs.Finish(ctx)
+	s.jobRecord.Periods = append(s.jobRecord.Periods, s.starvedPeriods()...)
 }
 
 // judgeJobs adds what the tasks saw to a report.

@@ -140,6 +140,9 @@ func (s *stage) shopConfig(rounds int) checkout.Config {
 	// A caller keeps trying for as long as the client's default timeout, so that
 	// the requests which pile up in a long outage all arrive when it ends.
 	cfg.Retries = int(client.DefaultTimeout/cfg.Deadline) - 1
+	if s.SharedMachine {
+		cfg.BrakeAfter = cfg.Deadline
+	}
 	cfg.Items = min(cfg.Items, int(s.Rate*stockingSeconds))
 	cfg.Duration = min(time.Duration(rounds)*(s.Duration+roundAllowance)+5*s.Patience, 24*time.Hour)
 	// The flash item sells out during the first few faults.

@@ -146,6 +146,9 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "\ncheckout  %.0f writes/s for %.0f s on %d nodes, p50 %.1f ms, p99 %.1f ms; %d orders read back\n",
 		c.WritesPerS, c.DurationS, r.Cells*r.Nodes, c.P50Ms, c.P99Ms, c.Books.Orders)
 	fmt.Fprintf(&b, "errors    %s\n", c.DescribeErrors())
+	if c.Counts.Paced > 0 {
+		fmt.Fprintf(&b, "starved   the load fell behind its schedule, paced %d retries and dropped %d carts\n", c.Counts.Paced, c.Counts.Dropped)
+	}
 	if r.Jobs != nil {
 		fmt.Fprintf(&b, "jobs      %v\n", r.Jobs)
 	}

@@ -88,6 +88,9 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 	var background sync.WaitGroup
 	background.Go(func() { s.recorder.Run(loaded) })
 	background.Go(func() { s.watch(loaded) })
+	if s.SharedMachine {
+		background.Go(func() { s.watchOwnTimer(loaded) })
+	}
 	if s.Cells > 1 {
 		s.watchCells(loaded, &background)
 	}

@@ -60,6 +60,7 @@ type stage struct {
 	seenDead      map[string]bool
 	deathsChecked bool // In this scene.
 	seconds       []second
+	starved       []phase
 }
 
 func newStage(ctx context.Context, d Drill, o Options, fleet *localfleet.Fleet) *stage {

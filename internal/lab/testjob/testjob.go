@@ -48,3 +48,6 @@ func Alone(t *testing.T) {
 		t.Skip(AloneRequest + t.Name())
 	}
 }
+
+// RunsAlone reports whether the runner has given this process the whole machine.
+func RunsAlone() bool { return alone }

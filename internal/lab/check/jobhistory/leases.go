@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/workload/jobload/canary"
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 // thawAllowance is how long a machine that wakes may take to kill its zombies. It
@@ -100,7 +101,7 @@ func (c *checker) checkCalm() {
 		for _, p := range c.Processes {
 			stopped := jobs[p.Job].Stopped != 0 && jobs[p.Job].Stopped < calm.End
 			covered := calm.covers(p.Node) && cmp.Or(calm.Job, p.Job) == p.Job && (p.Gone == 0 || p.Gone > calm.Start)
-			if !covered || p.Child || p.MadeToFail || stopped {
+			if !covered || p.Child || p.MadeToFail || stopped || c.starvedAtItsEnd(p) {
 				continue
 			}
 			if newHome := c.successor(p.task(), p.Epoch); newHome != nil && calm.has(newHome.Began) {
@@ -110,6 +111,11 @@ func (c *checker) checkCalm() {
 			}
 		}
 	}
+}
+
+// starvedAtItsEnd reports whether the machine was starved while a process's last lease could have been renewed.
+func (c *checker) starvedAtItsEnd(p *Process) bool {
+	return slices.ContainsFunc(c.periods(Starved), func(s *Period) bool { return s.Start < p.Gone && p.Alive-job.LeaseTerm < s.End })
 }
 
 // checkPools holds the processes on each node against each other, and against

@@ -122,10 +122,11 @@ type Period struct {
 // A Kind says what is known in a Period.
 type Kind string
 
-// Frozen and FailingOver excuse something. The others rule something out.
+// Frozen, FailingOver and Starved excuse something. The others rule something out.
 const (
 	Frozen      Kind = "frozen"       // Whatever could kill the nodes' tasks is paused.
 	FailingOver Kind = "failing_over" // The news that a job has ended may be lost.
+	Starved     Kind = "starved"      // The machine was too short of CPU to run the drill itself, so leases may run out.
 	Calm        Kind = "calm"         // Nothing happens to the nodes that should cost them a task.
 	NoMajority  Kind = "no_majority"  // No range has one.
 	InPool      Kind = "in_pool"      // The fleet says that, at some moment of it, the nodes work for Pool.

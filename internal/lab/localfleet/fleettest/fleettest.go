@@ -49,6 +49,15 @@ func Binary(t testing.TB) string { return must(t, likeTheTest) }
 // PlainBinary is Binary, but never has the race detector.
 func PlainBinary(t testing.TB) string { return must(t, plain) }
 
+// LargeFleetBinary is PlainBinary, unless `scripts/test race` asks for the race detector. That makes a node ten times
+// dearer: 18 such nodes fill two cores with no load at all.
+func LargeFleetBinary(t testing.TB) string {
+	if os.Getenv("CELLSTONE_RACE_ALL") != "" {
+		return Binary(t)
+	}
+	return PlainBinary(t)
+}
+
 func must(t testing.TB, build func() (string, error)) string {
 	t.Helper()
 	path, err := build()

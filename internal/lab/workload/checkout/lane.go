@@ -29,6 +29,7 @@ type lane struct {
 	tills  *tills // In a closed one.
 	meter  *meter
 	dice   rand.PCG
+	brake  brake
 
 	nextCart, stride int64
 	maxBacklog       int
@@ -102,6 +103,7 @@ func (l *lane) turn() {
 		l.hear(e)
 	}
 	now := l.now()
+	l.checkSchedule(now)
 	for i := 0; i < cartsPerTurn && l.awaitsArrival() && l.arrival(l.nextCart) <= now; i++ {
 		l.admit(l.nextCart)
 		l.nextCart += l.stride
@@ -136,11 +138,11 @@ func (l *lane) nextTurn() time.Duration {
 }
 
 func (l *lane) admit(n int64) {
-	if l.backlog+l.repeating >= l.maxBacklog {
+	late := l.now() - l.arrival(n)
+	if l.backlog+l.repeating >= l.maxBacklog || l.brakesCart(late) {
 		l.meter.note(func(t *tally) { t.Dropped++ })
 		return
 	}
-	late := l.now() - l.arrival(n)
 	l.meter.note(func(t *tally) { t.Late.record(late) })
 	l.arrive(n, l.arrival(n))
 }
@@ -193,7 +195,7 @@ func (l *lane) dispatch(client Client, e *errand) {
 }
 
 func (l *lane) retry(e *errand) {
-	e.resend = e.answered + RetryPause
+	e.resend = l.pace(e.answered + RetryPause)
 	l.retries.push(e)
 }
 

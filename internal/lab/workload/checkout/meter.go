@@ -20,10 +20,11 @@ type Counts struct {
 	Refused    int64 `json:"refused"`     // Writes that never take effect.
 	Unknown    int64 `json:"unknown"`     // Attempts at a write that had to be retried.
 	LostReads  int64 `json:"lost_reads"`  // Reads that got no answer.
-	Dropped    int64 `json:"dropped"`     // Carts never begun, because the backlog was full.
+	Dropped    int64 `json:"dropped"`     // Carts never begun, because the backlog was full or the brake was on.
 
-	CallerErrors int64 `json:"caller_errors"` // Requests whose first attempt ended in an error, whatever came later.
-	Retries      int64 `json:"retries"`       // Refused writes and failed reads that a blocking caller sent again.
+	CallerErrors int64 `json:"caller_errors"`   // Requests whose first attempt ended in an error, whatever came later.
+	Retries      int64 `json:"retries"`         // Refused writes and failed reads that a blocking caller sent again.
+	Paced        int64 `json:"paced,omitempty"` // Retries that were sent under the brake of Config.BrakeAfter.
 
 	RemoteReads     int64 `json:"remote_reads"`      // Answered by a standby, and not among Reads.
 	LostRemoteReads int64 `json:"lost_remote_reads"` // They sample the lag, so they do not count against a rate.
@@ -34,7 +35,7 @@ func (c *Counts) add(o Counts) {
 		c.Writes + o.Writes, c.Reads + o.Reads, c.Orders + o.Orders, c.Releases + o.Releases,
 		c.SlowWrites + o.SlowWrites, c.SlowReads + o.SlowReads, c.SoldOut + o.SoldOut, c.Duplicates + o.Duplicates,
 		c.Refused + o.Refused, c.Unknown + o.Unknown, c.LostReads + o.LostReads, c.Dropped + o.Dropped,
-		c.CallerErrors + o.CallerErrors, c.Retries + o.Retries,
+		c.CallerErrors + o.CallerErrors, c.Retries + o.Retries, c.Paced + o.Paced,
 		c.RemoteReads + o.RemoteReads, c.LostRemoteReads + o.LostRemoteReads,
 	}
 }

@@ -134,7 +134,7 @@ func (l *lane) countError(e *errand) {
 // callerRetries reports whether a blocking caller repeats a request that has just
 // failed. A write that may have taken effect is left to hearWrite, which never gives up.
 func (l *lane) callerRetries(e *errand) bool {
-	if l.cfg.Mode != Blocking || e.failures > l.cfg.Retries || e.answer.Outcome == Invalid {
+	if l.cfg.Mode != Blocking || e.failures > l.cfg.Retries || l.brake.on || e.answer.Outcome == Invalid {
 		return false
 	}
 	mayHaveApplied := e.doubtful || e.answer.Outcome == Unknown
