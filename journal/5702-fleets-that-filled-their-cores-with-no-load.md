@@ -14,4 +14,4 @@ and in the other fleets of `cmd/cellstone`. `cell-chaos` makes backups and the l
 ## A test that only looked stuck
 
 `TestAStandbyTakesAShipmentWhoseRecordsShareManyValues` ran for over 14 minutes in the same run, because it has idle priority. Its 42 CPU seconds come from the race detector, which also turns on Pebble's invariants:
-they take a stack trace for each file that an iterator opens, and overwrite each block that is freed. It is unchanged.
+they take a stack trace for each file that an iterator opens, and overwrite each block that is freed. Without them it takes under 2 s. It is unchanged.
