@@ -64,6 +64,9 @@ type state struct {
 	// LoneHomes become Strays once their copies are no longer standbys. See lonehomes.go.
 	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
 
+	// Unplaced name the copies that this cell had when it was forgotten, each as a home. See unplaced.go.
+	Unplaced []fleet.Span `json:"unplaced,omitempty"`
+
 	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
 
 	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.
@@ -152,6 +155,7 @@ func (e *Manager) Run(t *actor.Task) error {
 	}
 	t.Go(e.keepHolding)
 	t.Go(e.keepSweeping)
+	t.Go(e.keepReviewingUnplaced)
 	t.Go(e.keepStoringMarks)
 	for !e.record.Lost() {
 		serial := e.serial
@@ -181,32 +185,23 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 			return s.Strands(old) || s.AwaitsCutFrom(old)
 		})
 	})
+	return e.store(t, state{
+		Map: *merged, Strays: strays, LoneHomes: loneHomes, Unplaced: e.unplacedBy(merged),
+		Ended: e.endedBy(merged), Freed: e.stillHeldEmpty(),
+	})
+}
+
+// store saves a record under a new serial, and acts on it.
+func (e *Manager) store(t *actor.Task, next state) error {
 	// The cell's nodes and receivers ignore a map whose serial is not above the last that they had. The record may have
 	// gone back without them, if an operator has trusted an old replica of the metadata range. So a serial is never less
 	// than the cell time. See journal/883-a-span-manager-that-went-back.md.
-	serial := max(e.serial+1, uint64(max(0, t.Wall())))
-	next := state{
-		Serial: serial, Map: *merged, Strays: strays, LoneHomes: loneHomes,
-		Ended: e.endedBy(merged), Freed: e.stillHeldEmpty(),
-	}
+	next.Serial = max(e.serial+1, uint64(max(0, t.Wall())))
 	if err := e.record.Save(t, next); err != nil {
 		return err
 	}
 	e.adopt()
 	return nil
-}
-
-// lastCopies returns the fleet.Span.LastCopies that a new map leaves in this cell.
-func (e *Manager) lastCopies(m *fleet.Map) (strays []fleet.Span) {
-	for _, s := range m.Spans {
-		if s.Emptied == 0 {
-			continue
-		}
-		for _, old := range e.spans {
-			strays = append(strays, s.LastCopies(old, e.config.Name)...)
-		}
-	}
-	return strays
 }
 
 func (e *Manager) adopt() {

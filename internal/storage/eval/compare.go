@@ -56,6 +56,7 @@ type ListedKey struct {
 type KeyList struct {
 	Bounds keyspace.Bounds // The range's.
 	Ready  bool            // It has the role that the request needs.
+	Closed bool            `json:",omitempty"` // It is a home that answers no client.
 	Keys   []ListedKey
 	Place  []byte // Empty after the range's last page.
 }
@@ -65,7 +66,7 @@ const comparedPage = salvagePage / 4
 
 func (e *Evaluator) beginComparison(c Comparison) KeyList {
 	role := e.batch.Meta.Span.Role
-	return KeyList{Bounds: e.bounds, Ready: (role.Mode == Home || role.Mode == Frozen) && role.Epoch >= c.Home}
+	return KeyList{Bounds: e.bounds, Ready: (role.Mode == Home || role.Mode == Frozen) && role.Epoch >= c.Home, Closed: e.Closed()}
 }
 
 func (e *Evaluator) findRows(f FindRows) (KeyList, error) {
