@@ -203,6 +203,28 @@ func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenWrittenSince(t *testin
 	})
 }
 
+// See journal/5741-new-keys-stay-new-after-a-move.md.
+func TestStoryASalvageTellsNewKeysFromDroppedDeletesAfterAFailback(t *testing.T) {
+	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+		l.victim = home
+		canceled := []string{"canceled", "canceled-and-written-after", "canceled-and-written-before"}
+		for _, name := range canceled {
+			l.placeAndWait(name)
+		}
+		l.dropDeletesByOverflow(home, canceled...)
+		for _, name := range []string{"canceled-and-written-before", "new", "new-and-written-after"} {
+			l.placeAndWait(name)
+		}
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: home.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Home.Cell == home.name }), "the span has not moved back")
+		l.settle()
+		l.placeAndWait("canceled-and-written-after")
+		l.placeAndWait("new-and-written-after")
+		list := l.salvageOf(home)
+		l.must(slices.Equal(list.possibleDeletes(), canceled), "the salvage lists %+v", list)
+	})
+}
+
 // A voucher that is redeemed by deleting it has then been redeemed twice.
 func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenDeletedSince(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "copies-3", Symptom: `the salvage lists the deletes \[\]`}) {

@@ -1,6 +1,10 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
 
 // Doubts reports whether the span's home may lack writes from before a retired copy's Cut. If the record does not say,
 // it may unless every later epoch that could have lost writes is known to have begun with a failover that left no gap.
@@ -26,6 +30,17 @@ func (s Span) WithDoubtsOf(previous Span) Span {
 		s.RetiredCopies[i].Doubted, s.RetiredCopies[i].DoubtKnown = previous.Doubts(r), r.Failover != 0
 	}
 	return s
+}
+
+// LossBegan returns the NewHomeBegan of the failover that began the LossEpoch, if the span has moved since and still keeps
+// that failover's old home. Otherwise it returns zero. The ranges know only when their present epoch began.
+func (s Span) LossBegan() kv.Version {
+	for _, r := range s.RetiredCopies {
+		if s.Epoch > s.LossEpoch && r.Epoch+1 == s.LossEpoch && r.NewHomeBegan != 0 {
+			return r.NewHomeBegan
+		}
+	}
+	return 0
 }
 
 // NewHomeHadGap reports whether the promoted copy may lack writes of any age. It had a gap, or had gone back to before

@@ -151,6 +151,9 @@ type RetiredCopy struct {
 
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 
+	// NewHomeBegan bounds the versions that the new home had when it took over. It comes with the Cut, and is zero if unknown.
+	NewHomeBegan kv.Version `json:"new_home_began,omitempty"`
+
 	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
 	Uncertain bool `json:"uncertain,omitempty"`
 
@@ -243,6 +246,7 @@ type Cut struct {
 	At              kv.Timestamp    `json:"at"`
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 	Uncertain       bool            `json:"uncertain,omitempty"`
+	NewHomeBegan    kv.Version      `json:"new_home_began,omitempty"`
 }
 
 // Drops reports whether a write lies beyond the cut.

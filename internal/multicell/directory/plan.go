@@ -153,7 +153,7 @@ func (d *draft) recordCuts(s fleet.Span) {
 				s = withDoubtedCuts(s)
 			}
 			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
-			s.RetiredCopies[i].Uncertain = cut.Uncertain
+			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan
 			s.RetiredCopies[i].CutKnown, news = true, true
 		}
 	}

@@ -86,7 +86,7 @@ func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary 
 	}
 	sum := e.assignAll(t, a, &joinBarrier{span: s})
 	e.noteClosure(t, s, d, sum.closure)
-	d.report.MarksUnchecked = !fetched
+	d.began, d.report.MarksUnchecked = sum.began, !fetched
 	if fetched == e.marks.fetched && !sum.cold && !sum.closure.BelowMark {
 		next := fleet.Condense(sum.marks, max(1, exactMarks/max(1, len(e.spans))))
 		isOfOtherEpoch := func(mark fleet.Mark) bool { return mark.Epoch != s.Epoch }

@@ -103,7 +103,8 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 	answer.Place, err = e.view.reader.Dump(bounds, l.Place, comparedPage, &page)
 	for _, c := range page.Changes {
 		writtenSince := span.Role.Epoch > l.Retired && c.Row.Version > span.Backlog.Start
-		if writtenSince && !c.Row.Carried || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.
+		createdSince := writtenSince && !c.Row.Carried || l.Retired < span.Role.LossEpoch && !e.isInherited(c.Row)
+		if createdSince || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.
 			continue
 		}
 		doubtful := writtenSince || mayBeAdopted || span.Gaps.inherited(c.Row.Version, l.Retired)

@@ -15,7 +15,7 @@ type Row struct {
 	Expires kv.Timestamp // Zero for never.
 
 	// Carried says that the key has existed ever since an earlier epoch than the one that wrote this version. A salvage
-	// needs it to tell a key that a failover brought back from a new one.
+	// needs it to tell a key that a failover brought back from a new one. See Evaluator.isInherited.
 	Carried bool
 }
 
