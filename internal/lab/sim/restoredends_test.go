@@ -105,3 +105,28 @@ func TestStoryAnOldHomeListsTheWriteThatItsRestoredSuccessorLacks(t *testing.T) 
 		l.must(l.salvageable()[watchedOrder+"1"], "no salvage lists the order")
 	})
 }
+
+// The new standby's copy is younger than its cell's disks, so it starts again empty, and knows of no loss.
+// See journal/5743-jobs-moved-to-an-empty-standby.md.
+func TestStoryJobsDoNotMoveToAStandbyThatHasGoneBackToBeforeItsBackfill(t *testing.T) {
+	settings := plainFleet()
+	settings.cells, settings.cell.nodes, settings.cell.batch = 2, 5, 2
+	tellOfFleetJobsWith(t, settings, func(sc *scene, kept *jobcheck.Order) {
+		kept.Spec.Count = 0
+		rescuer, restoreEarly := sc.standby, sc.home.prepareRestore()
+		sc.acceptJob(kept)
+		restoreRescuer := rescuer.prepareRestore()
+		restoreEarly()
+		sc.expect("the jobs had moved, and had a new standby", func() bool {
+			return sc.jobShard(kept).Home.Cell == rescuer.name && sc.jobShard(kept).Standby != nil
+		})
+		sc.wait(5 * time.Second)
+		rescuer.each((*machine).cutPower)
+		restoreEarly()
+		restoreRescuer()
+		sc.wait(15 * time.Second)
+		sc.must(sc.jobShard(kept).Home.Cell == rescuer.name, "the jobs have moved to an empty copy")
+		sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: rescuer.name})
+		sc.mustHaveJob(kept)
+	})
+}

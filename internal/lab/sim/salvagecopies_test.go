@@ -159,6 +159,32 @@ func TestStoryASalvageListsADeleteThatAPromotedStandbyHasLost(t *testing.T) {
 	}
 }
 
+// The map takes the copy for an old home, because its first restore had made it that.
+// See journal/5742-a-replaced-standby-came-back-with-later-disks.md.
+func TestStoryASalvageListsWhatAReplacedStandbysLaterDisksHave(t *testing.T) {
+	tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, oldHome, home *site) {
+		l.victim = home
+		l.placeAndWait("canceled")
+		backToHome := oldHome.prepareRestore()
+		l.drain(oldHome)
+		l.wait(5 * time.Second)
+		loseWrites := home.prepareRestore()
+		l.placeAndWait("lost")
+		l.deleteAndWait(watchedOrder + "canceled")
+		replaced, backToStandby := l.watched().Standby.Copy, oldHome.prepareRestore()
+		backToHome()
+		l.must(l.until(fleetPatience, func() bool { return l.keeps(replaced) }), "the standby was not replaced")
+		l.wait(5 * time.Second)
+		loseWrites()
+		backToStandby()
+		l.wait(15 * time.Second)
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		l.settle()
+		list := l.salvageOf(oldHome)
+		l.must(slices.Contains(list.written, "lost") && slices.Contains(list.possibleDeletes(), "canceled"), "the salvage lists %+v", list)
+	})
+}
+
 // dropDeletesByOverflow fails a home over after its backlog has lost some deletes, and 8 later writes.
 func (l *orderLog) dropDeletesByOverflow(home *site, names ...string) {
 	l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }

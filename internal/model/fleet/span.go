@@ -157,7 +157,7 @@ type RetiredCopy struct {
 	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
 	Uncertain bool `json:"uncertain,omitempty"`
 
-	// Doubted says that the span has gone on from older data since the failover. The Cut then no longer shows what the home
+	// Doubted says that the span has gone on from older data since the copy was retired. The Cut then no longer shows what the home
 	// has, so a salvage compares the rows from before it too. Read it through Span.Doubts.
 	Doubted bool `json:"doubted,omitempty"`
 

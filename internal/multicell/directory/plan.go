@@ -133,12 +133,13 @@ func awaitsCut(s fleet.Span) bool {
 	return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return !r.CutKnown })
 }
 
-// withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far.
+// withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far. A copy that was
+// set aside after a restore is doubted too, because its later disks may be put back.
 // See journal/5401-a-cut-off-outlived-the-disks-that-it-described.md.
 func withDoubtedCuts(s fleet.Span) fleet.Span {
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
-		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown
+		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown || r.Stray && r.Uncertain
 	}
 	return s
 }

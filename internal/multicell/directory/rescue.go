@@ -27,7 +27,7 @@ func (d *draft) needsRescue(s fleet.Span) bool {
 // standbyIsIntact reports whether a span's standby is reporting, and knows of no loss of its own.
 func (d *draft) standbyIsIntact(s fleet.Span) bool {
 	standby := d.standing(s, *s.Standby)
-	return standby.Span == s.ID && !standby.Damaged
+	return standby.Span == s.ID && !d.standbyWentBack(s)
 }
 
 // laterCopy returns the retired copy with the latest confirmed change to a span's jobs, if that is later than any in the home.
