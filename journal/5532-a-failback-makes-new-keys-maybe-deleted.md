@@ -1,6 +1,6 @@
 # A failback makes new keys maybe deleted
 
-Found by an independent test of [5520](5520-a-salvage-omitted-the-delete-of-a-key-in-use.md). It is open: no fix was tried, and it has no marked test.
+Found by an independent test of [5520](5520-a-salvage-omitted-the-delete-of-a-key-in-use.md). [5741](5741-new-keys-stay-new-after-a-move.md) fixed it later.
 
 **How it showed.** After an overflow, a failover and a failback, a salvage listed as `maybe_deleted` every key that was created between the last two.
 

@@ -16,9 +16,6 @@ var scripts = []script{
 	// Jobs.
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 
-	// False reports and other broken promises.
-	{command: "platter-1-a-failback-makes-new-keys-maybe-deleted.sh", bug: knownbug.Bug{ID: "platter-1", Symptom: verdict}},
-
 	// These print figures, and no verdict.
 	{
 		command: "directory-dies-during-a-move.sh",
