@@ -329,8 +329,13 @@ func TestStoryAReplacedCopyServesNoReadsThoughItsCellHasNotHeard(t *testing.T) {
 		})
 		sc.wait(4 * time.Second)
 		sc.routes.mend(cut)
-		sc.shoppers.running = false // The backlog holds less than a backfill's time of their writes, so any number could fail.
+		// The backlog holds less than a backfill's time of padded writes, so any number of backfills could fail.
+		padding := sc.settings.padding
+		sc.settings.padding = 0
 		sc.wait(4 * time.Second)
+		sc.serve(sc.read(true))
+		sc.settings.padding = padding
+		sc.wait(2 * time.Second)
 		sc.serve(sc.read(true))
 	})
 }

@@ -18,8 +18,23 @@ func tellOfAFreedCopy(t *testing.T, story func(*scene)) {
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.shoppers.running = false
 		sc.serve(sc.write())
+		sc.excuseSpansThatReturnTo(sc.standby)
 		story(sc)
 	})
+}
+
+// excuseSpansThatReturnTo lets a stream report a loss in a span that the restored directory gives back to a cell that
+// was failed over. That span's standby has been its home meanwhile. The watched span is never one of them.
+func (sc *scene) excuseSpansThatReturnTo(failed *site) {
+	latest := map[fleet.SpanID]fleet.Epoch{}
+	sc.learned = func(s fleet.Span) {
+		if s.Epoch < latest[s.ID] && s.Home.Cell == failed.name && s.ID != sc.span().ID {
+			for _, c := range s.Copies() {
+				sc.overruled = append(sc.overruled, s.Bounds(c))
+			}
+		}
+		latest[s.ID] = max(latest[s.ID], s.Epoch)
+	}
 }
 
 // moveAndFree moves the span, and writes at its new home once the old one has freed its copy.

@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/sim/fleetcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -106,6 +107,8 @@ type globe struct {
 	promoted  map[string]promotions // By the cell that was failed over.
 
 	cellWentBack bool // A cell other than the directory has lost data, so streams may say so.
+
+	overruled []keyspace.Bounds // The copies that an operator has taken back to an earlier epoch. Their streams may say so too.
 
 	learned func(fleet.Span) // Hears of each record, when the first cell has stored it.
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
@@ -38,9 +39,19 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	record.Attrs(add)
 	h.machine.site.tracef(h.machine, "logs: %s", text)
 	// A backfill would repair a standby that was given up for no reason, so no later check would notice.
-	falseAlarm := record.Message == stream.LostData && !h.machine.site.globe.cellWentBack
+	falseAlarm := record.Message == stream.LostData && !h.machine.site.globe.excusesLoss(record)
 	if record.Message == replica.StaleExpiryIndex || falseAlarm {
 		h.machine.site.failf("%v logged: %s", h.machine, text)
 	}
 	return nil
+}
+
+// excusesLoss reports whether the run has given a stream cause for the loss that it logs.
+func (g *globe) excusesLoss(record slog.Record) bool {
+	for attr := range record.Attrs {
+		if lost, ok := attr.Value.Any().(keyspace.Bounds); ok && slices.ContainsFunc(g.overruled, lost.Overlaps) {
+			return true
+		}
+	}
+	return g.cellWentBack
 }

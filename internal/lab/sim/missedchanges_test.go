@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -397,7 +398,21 @@ func (s *saga) loseDisks(lost []*machine) {
 	s.forgetHistory()
 	s.meetBehindACut(s.machines...)
 	s.wait(3 * time.Second)
+	s.giveUpFormerLearners(before)
 	s.forgetErasedLearners(before)
+}
+
+// giveUpFormerLearners tells the observer that a plain trust does not go on from a learner's copy. A node that was stopped
+// just after it had left a range starts with one, and keeps it for a while. Copies of one trust epoch must still agree.
+func (s *saga) giveUpFormerLearners(before *ranges) {
+	for _, h := range s.ranges.all {
+		for _, learner := range h.With(cell.Learner) {
+			if before.byID[h.ID].Dropped(learner) {
+				s.ranges.outlived[holding{s.machine(learner.Node()), h.ID}] = math.MaxUint64
+				s.ranges.renumbered[h.ID] = true
+			}
+		}
+	}
 }
 
 // forgetErasedLearners stops expecting a generation that only a former learner showed as it started. A node that is killed

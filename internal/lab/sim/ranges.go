@@ -22,6 +22,10 @@ type ranges struct {
 	// outlived has the term of each replica that was running when its range lost the disks of a majority. Such a
 	// replica may have applied entries that an operator then gives up, and keeps them until a leader contradicts it.
 	outlived map[holding]uint64
+
+	// renumbered has the ranges whose latest generations only a learner may have kept. A trust gives those up, and
+	// the range then uses their numbers again.
+	renumbered map[cell.RangeID]bool
 }
 
 type holding struct {
@@ -52,6 +56,7 @@ type contents struct {
 func newRanges(s *site) *ranges {
 	return &ranges{
 		site: s, byID: map[cell.RangeID]*history{}, partners: map[[2]cell.NodeID]bool{}, outlived: map[holding]uint64{},
+		renumbered: map[cell.RangeID]bool{},
 	}
 }
 
@@ -91,7 +96,9 @@ func (rs *ranges) generation(m *machine, r cell.Range) {
 			rs.site.note(rangeSplit, m)
 		}
 	}
-	i := slices.IndexFunc(h.generations, func(known cell.Range) bool { return known.Generation == r.Generation })
+	i := slices.IndexFunc(h.generations, func(known cell.Range) bool {
+		return known.Generation == r.Generation && (known.TrustEpoch == r.TrustEpoch || !rs.renumbered[r.ID])
+	})
 	if i >= 0 {
 		if known := h.generations[i]; known.Bounds != r.Bounds || !slices.Equal(known.Replicas, r.Replicas) {
 			rs.site.failf("%v has %+v, and another replica had %+v", m, r, known)
