@@ -82,8 +82,9 @@ func TestNeighborsKeepTheirTrafficBesideEachOthersStreams(t *testing.T) {
 	lastingFlood.expectKept(t)
 }
 
+// The disks' rate, and not the machine, keeps these backfills from ending in time.
 func TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only|a span still had no standby`, ByChance: true, Soak: true}) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only|a span still had no standby`, Soak: true}) {
 		return
 	}
 	largeStores.expectKept(t)

@@ -64,6 +64,9 @@ func (cs *chores) stepDelay(at store.Point) time.Duration {
 	if delay := cs.process.machine.sickness.flushDelay; delay != 0 && at == store.BufferFrozen {
 		return delay
 	}
+	if m := cs.process.machine; m.sickness.logRate != 0 && at == logWritten {
+		return time.Duration(m.drive.log.Unsynced()) * time.Second / time.Duration(m.sickness.logRate)
+	}
 	if s.slowSteps && at != logWritten && s.chance(s.settings.background.slowSteps) {
 		s.tally[slowStep]++
 		return s.between(longestStep/20, longestStep)

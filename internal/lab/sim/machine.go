@@ -58,6 +58,7 @@ type sickness struct {
 	delay time.Duration // Zero to hang until the disk is mended.
 
 	flushDelay time.Duration // If not zero, every flush of a write buffer takes this long, and the log is not slowed.
+	logRate    int           // If not zero, the log stores only so many bytes a second.
 }
 
 // A drive is a node's data folder.

@@ -4,10 +4,35 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
+
+// P20: a home serves while it can reach its standby. The directory dies as the home stores the freeze, and so before it
+// can have decided anything. The two cells stay well, and in touch.
+func TestStoryASpanServesThoughTheDirectoryDiesWhileItMoves(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "suspects-10", Symptom: `the span is still closed`}) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, target *site) {
+		l.placeAndWait("1")
+		before := l.watched()
+		l.operator.command(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+		l.must(l.until(fleetPatience, func() bool {
+			known, _ := home.stored.Span(before.ID)
+			return known.Phase == fleet.Frozen
+		}), "the span was not frozen")
+		l.directory.each((*machine).cutPower)
+		l.wait(30 * time.Second)
+		get := kv.Op{Kind: kv.Get, Key: []byte(watchedOrder + "1")}
+		served := l.answersWithin(5*time.Second, before.Home, get) || l.answersWithin(5*time.Second, before.Standby.Copy, get)
+		l.must(served, "30 s after the directory died, the span is still closed in %s and in %s", home.name, target.name)
+	})
+}
 
 // The directory stores a move, and is cut off before it tells anybody. The move's target is later restored from disks of
 // that moment, and hears of the move while the old home is out of reach. It serves only once that cell is failed over.

@@ -116,41 +116,46 @@ func TestStoryTheEmptyPullsOfManyRangesLeaveRoomOnASaturatedLink(t *testing.T) {
 	settings.cell.policy.RangesPerNode = 60
 	settings.cell.bufferSize = 1 << 20
 	settings.cell.diskDelay = 200 * us
-	tellSeedsOfFleet(t, 2, 1, settings, func(sc *scene) {
-		const multiple, lasts = 2, 20 * time.Second
-		sc.shoppers.running = false
-		spans, stop := sc.saturateBothWays(multiple, 8000)
-		sc.wait(lasts)
-		stop()
-		for _, span := range spans {
-			advanced := lasts - sc.lagOf(span)
-			sc.must(advanced >= lasts/multiple/2, "in %v the stream from %s advanced by %v", lasts, span.Home.Cell, advanced)
-		}
+	tellSeedsOfFleet(t, 2, 1, settings, func(sc *scene) { sc.mustAdvanceOnASaturatedLink(func() {}) })
+}
+
+// A new receiver has none of its predecessor's samples, so its stated lag grows as fast as time passes until the watermark
+// reaches the moment of the move. This move comes before the link can have allowed the advance that is asked for.
+func TestStoryAStreamAdvancesOnASaturatedLinkThoughItsReceiverMoves(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, Soak: true}) {
+		return
+	}
+	tellOfFleet(t, withManyRanges(), func(sc *scene) {
+		sc.mustAdvanceOnASaturatedLink(func() {
+			sc.wait(9 * time.Second)
+			at := stream.Address(sc.standby.name, sc.span().Standby.Stream)
+			st := &stage{site: sc.standby, meddler: newMeddler(sc.standby)}
+			st.lead(sc.standby.rangeAt(at.Table, at.Position), sc.standby.besides(sc.receiver())[0])
+		})
 	})
 }
 
-// In the first scene the ranges never stop splitting. In the second, nodes turn sick and the receivers move.
-func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
-	leaveToFullRun(t)
-	manyRanges := withManyRanges()
-	manyRanges.cell.policy.RangesPerNode = 160
-	for name, settings := range map[string]fleetSettings{"that split": plainFleet(), "that do not split": manyRanges} {
-		t.Run(name, func(t *testing.T) {
-			if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, ByChance: true, Soak: true}) {
-				return
-			}
-			tellOfFleet(t, settings, func(sc *scene) {
-				const multiple, lasts = 2, 20 * time.Second
-				sc.shoppers.running = false
-				spans, stop := sc.saturateBothWays(multiple, 8000)
-				sc.wait(lasts)
-				stop()
-				for _, span := range spans {
-					advanced := lasts - sc.lagOf(span)
-					sc.must(advanced >= lasts/multiple/2, "in %v the stream from %s advanced by %v", lasts, span.Home.Cell, advanced)
-				}
-			})
-		})
+// A range's size includes its backlog, so these ranges never stop splitting. Seeds differ widely, and all must advance.
+func TestStoryAStreamAdvancesOnASaturatedLinkThoughItsRangesKeepSplitting(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, Soak: true}) {
+		return
+	}
+	tellSeedsOfFleet(t, *firstSeed, seedsToRun(8), plainFleet(), func(sc *scene) { sc.mustAdvanceOnASaturatedLink(func() {}) })
+}
+
+// mustAdvanceOnASaturatedLink writes at twice the link's rate for 20 s. Each stream must advance at half of what the link allows.
+func (sc *scene) mustAdvanceOnASaturatedLink(meanwhile func()) {
+	const multiple, lasts = 2, 20 * time.Second
+	sc.shoppers.running = false
+	spans, stop := sc.saturateBothWays(multiple, 8000)
+	end := sc.now + lasts
+	meanwhile()
+	sc.wait(end - sc.now)
+	stop()
+	for _, span := range spans {
+		advanced := lasts - sc.lagOf(span)
+		sc.must(advanced >= lasts/multiple/2, "in %v the stream from %s advanced by %v, where the link allows %v",
+			lasts, span.Home.Cell, advanced, lasts/multiple)
 	}
 }
 
@@ -221,21 +226,21 @@ func TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow(t *testing.T) {
 func TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow(t *testing.T) {
 	leaveToFullRun(t)
 	t.Parallel()
-	narrowABusyLongLink(t, nil)
+	narrowABusyLongLink(t, 59, nil)
 }
 
 // No other cell can pass a renewal on, so the narrow link is the home's only route to a lease.
 func TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2501", Symptom: `got no_lease`, ByChance: true, Soak: true}) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2501", Symptom: `got no_lease`, Soak: true}) {
 		return
 	}
-	narrowABusyLongLink(t, isRelayedRenewRequest)
+	narrowABusyLongLink(t, *firstSeed, isRelayedRenewRequest)
 }
 
-func narrowABusyLongLink(t *testing.T, detained func(*rangeCall) bool) {
+func narrowABusyLongLink(t *testing.T, seed uint64, detained func(*rangeCall) bool) {
 	settings := withManyRanges()
 	settings.cell.policy.RangesPerNode = 8
-	tellSeedsOfFleet(t, 59, 1, settings, func(sc *scene) {
+	tellSeedsOfFleet(t, seed, 1, settings, func(sc *scene) {
 		const roundTrip = 1200 * ms
 		sc.shoppers.running = false
 		_, stop := sc.saturateBothWays(8, 100_000)

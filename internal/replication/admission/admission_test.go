@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -15,6 +16,7 @@ type model struct {
 	gate   *Gate
 	now    time.Duration
 	busy   time.Duration // Until when the batches that have begun keep it.
+	speed  int           // Requests a second.
 	sync   time.Duration
 	jitter func() time.Duration // If it is set, each batch takes this much longer than sync.
 	strain Strain
@@ -58,7 +60,7 @@ type flow struct {
 	delays     []time.Duration
 }
 
-func newModel() *model { return &model{gate: NewGate(), sync: time.Millisecond} }
+func newModel() *model { return &model{gate: NewGate(), speed: capacity, sync: time.Millisecond} }
 
 func (m *model) add(class Class, flows ...*flow) *modelRange {
 	r := &modelRange{flows: flows, queue: NewQueue(m.gate, func(req request) { req.flow.refused++ })}
@@ -125,7 +127,7 @@ func (m *model) begin(r *modelRange) {
 	}
 	if len(b.requests) > 0 {
 		r.queue.Spend(len(b.requests), written, m.strain)
-		m.busy = max(m.busy, m.now) + time.Duration(len(b.requests))*time.Second/capacity
+		m.busy = max(m.busy, m.now) + time.Duration(len(b.requests))*time.Second/time.Duration(m.speed)
 		b.until = m.busy + m.sync
 		if m.jitter != nil {
 			b.until += m.jitter()
@@ -182,17 +184,18 @@ func sharedCores(flows ...*flow) *model {
 	return m
 }
 
-// The capacity is found as the drill finds it: the most that is completed for 3 s, with p99 within 100 ms.
-func TestAFloodedNodeCompletesWhatItCouldBeforeAlthoughEveryRoundIsLate(t *testing.T) {
-	f := &flow{rate: capacity / 5}
-	m, found := sharedCores(f), 0
-	for ; f.rate < capacity; f.rate *= 1.2 {
+// floodAtFiveTimesCapacity finds the capacity as the drill does: the most that is completed for 3 s, with p99 within 100 ms.
+// It then offers five times that, of which the node must complete 85% of that capacity.
+func (m *model) floodAtFiveTimesCapacity(t *testing.T, f *flow) {
+	t.Helper()
+	found := 0
+	for f.rate = capacity / 5; f.rate < float64(m.speed); f.rate *= 1.2 {
 		m.run(3 * time.Second)
 		if f.p99() <= 100*time.Millisecond {
 			found = max(found, len(f.delays)/3)
 		}
 	}
-	if found < capacity/2 {
+	if found < m.speed/2 {
 		t.Fatalf("the capacity was only %d requests a second, so this shows nothing", found)
 	}
 	f.rate = 0.4 * float64(found)
@@ -200,8 +203,25 @@ func TestAFloodedNodeCompletesWhatItCouldBeforeAlthoughEveryRoundIsLate(t *testi
 	f.rate = 5 * float64(found)
 	m.run(10 * time.Second)
 	if completed := len(f.delays) / 10; completed < found*85/100 {
-		t.Errorf("it completed %d requests a second, and its capacity was %d", completed, found)
+		t.Errorf("it completed only %d requests a second, and its capacity was %d", completed, found)
 	}
+}
+
+// Its habit gave the range batches of over a thousand. A flood takes that habit, and a patient window ends at patientBatch.
+func TestAFloodedNodeWithFastCoresCompletesWhatItCouldBefore(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1893", Symptom: `it completed only`}) {
+		return
+	}
+	f := new(flow)
+	m := sharedCores(f)
+	m.speed = 4 * capacity
+	m.floodAtFiveTimesCapacity(t, f)
+}
+
+func TestAFloodedNodeCompletesWhatItCouldBeforeAlthoughEveryRoundIsLate(t *testing.T) {
+	f := new(flow)
+	m := sharedCores(f)
+	m.floodAtFiveTimesCapacity(t, f)
 	if m.run(5 * time.Second); f.p99() > 100*time.Millisecond {
 		t.Errorf("what it admitted had a p99 of %v", f.p99())
 	}

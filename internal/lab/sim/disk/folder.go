@@ -47,6 +47,16 @@ func New(rand *rand.Rand) *Folder {
 	return &Folder{Synced: func([]byte) {}, BeforeSync: func() {}, Renamed: func(string) {}, rand: rand, names: names{}}
 }
 
+// Unsynced returns how many bytes have been written to its files since their last syncs.
+func (f *Folder) Unsynced() (bytes int) {
+	for _, n := range f.names {
+		for _, e := range n.dirty {
+			bytes += e.end - e.start
+		}
+	}
+	return bytes
+}
+
 // A fuse lets some changes through, and fails all the rest.
 type fuse struct {
 	left int
