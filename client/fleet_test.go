@@ -130,6 +130,21 @@ func TestFailoverIsFollowed(t *testing.T) {
 	}
 }
 
+// An adoption raises the epoch and keeps the copy, whose ranges have gone back to earlier terms.
+func TestAnAdoptedHomeIsFoundAtOnce(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		f.with("east", func(c *fleetCell) { c.beforeRestore = true })
+		table := f.table(Config{}, "west/1")
+		startBurst(t.Context(), table, leftKey, 1).mustSucceed(t)
+		f.with("east", func(c *fleetCell) { c.beforeRestore, c.restored = false, true })
+		f.tell(homed(0, half-1, 2, "east", "west"), "east", "west", "north")
+		time.Sleep(10 * time.Second)
+		began := time.Now()
+		startBurst(t.Context(), table, leftKey, 1).mustSucceed(t)
+		wantAtMost(t, "time of the first call", time.Since(began), time.Second)
+	})
+}
+
 func TestSpanIsFoundWhenBothItsCellsHaveGone(t *testing.T) {
 	fleetStory(t, func(t *testing.T, f *fakeFleet) {
 		table := f.table(Config{}, "east/1")

@@ -42,6 +42,9 @@ type fleetCell struct {
 
 	refuse func(kv.Command) *kv.Result // If it returns a result, the command is not run.
 
+	// A cell that is going to be restored has been through elections, and node 3 leads it. Afterward, that node redirects.
+	beforeRestore, restored bool
+
 	timeOffset time.Duration // If set, it refuses request IDs that are not dated this far ahead.
 
 	commands []kv.Command
@@ -181,6 +184,9 @@ func (c *fleetCell) locate(name string, body []byte) wire.Routes {
 					for _, node := range []string{"/1", "/2", "/3"} {
 						r.Replicas = append(r.Replicas, wire.Endpoint{Name: name + node, Addr: name + node})
 					}
+					if c.beforeRestore {
+						r.Leader, r.Term = name+"/3", 9
+					}
 					routes.Ranges = append(routes.Ranges, r)
 				}
 			}
@@ -192,7 +198,11 @@ func (c *fleetCell) locate(name string, body []byte) wire.Routes {
 func (f *fakeFleet) answer(c *fleetCell, name, addr string, conn net.Conn, body []byte) {
 	for r := codec.NewReader(body); r.More(); {
 		call, cmd := wire.ReadCall(r)
-		if addr != name+"/2" {
+		if c.restored && addr == name+"/3" {
+			f.send(c, conn, 0, wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &kv.Result{Code: kv.Moved})))
+			continue
+		}
+		if addr != name+"/2" && !c.beforeRestore {
 			f.t.Errorf("a command went to %s, which leads nothing", addr)
 		}
 		c.commands = append(c.commands, cmd)
