@@ -118,6 +118,7 @@ func (l *loop) run() {
 
 // turn takes what woke the loop, and all else that had arrived by then.
 func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
+	queued := len(l.requests) // First, or a request could be judged by a time from before it was sent.
 	began := l.readClocks()
 	defer func() { l.iterations.Note(l.uptime.read() - began.Mono) }()
 	defer trace.StartRegion(l.ctx, "iteration").End() // An execution trace then shows what a long one waited for.
@@ -134,7 +135,7 @@ func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
 	}
 	if began.Mono >= l.nextIntake {
 		taken := l.submit(requests)
-		for range len(l.requests) {
+		for range queued {
 			taken += l.submit(<-l.requests)
 		}
 		l.nextIntake = began.Mono + l.gate.Gather(taken)
