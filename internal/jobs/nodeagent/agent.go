@@ -130,10 +130,10 @@ func (tn *Agent) obey(order job.Order, askedAt time.Duration) {
 	if order.Spec != nil {
 		holder := fence.Holder{Cell: cmp.Or(order.Cell, tn.config.Cell), Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
 		holder.Granted = order.Granted
-		token := tn.config.Token(fence.Claims{Holder: holder, Delegation: order.Spec.Delegation}, order.Revocations)
+		claims := fence.Claims{Holder: holder, Delegation: order.Spec.Delegation}
 		l.Spec = *order.Spec
 		l.Boot = order.Boot
-		l.Env = map[string]string{job.EnvToken: token}
+		l.Token = func() string { return tn.config.Token(claims, order.Revocations) }
 	}
 }
 

@@ -116,8 +116,13 @@ func (f *folders) create(r record) (dir string, err error) {
 	f.set(folder{id: r.runID, tables: r.Tables})
 	dir = f.path(r.runID)
 	RemoveAll(dir)
+	return dir, cmp.Or(os.MkdirAll(filepath.Join(dir, workDir), 0o700), f.save(r))
+}
+
+// save is for a run that has no process yet. If the write is torn, the next boot deletes the folder.
+func (f *folders) save(r record) error {
 	text, _ := json.Marshal(r)
-	return dir, cmp.Or(os.MkdirAll(filepath.Join(dir, workDir), 0o700), os.WriteFile(filepath.Join(dir, recordFile), text, 0o600))
+	return os.WriteFile(filepath.Join(f.path(r.runID), recordFile), text, 0o600)
 }
 
 // measure records the size of a run that has been retired, and when that happened.

@@ -48,7 +48,7 @@ func TestATaskCannotReachAnotherUnlessItsNodeSaysSo(t *testing.T) {
 	withAndWithoutPIDNamespaces(t, Settings{}, func(r *rig) {
 		outside := filepath.Join(publicDir(r.T), "private")
 		victim := r.grant(shell("umask 77; echo secret >private; echo secret >" + outside + "; echo ready; exec sleep 3000"))
-		victim.Env = map[string]string{job.EnvToken: "the-neighbors-token"}
+		victim.Token = func() string { return "the-neighbors-token" }
 		r.awaitLine(r.assign(victim), "ready")
 		r.await("its last program", func() bool { return proc.Of(r.reportOf(victim).PID).Args()[0] == "sleep" })
 
@@ -258,7 +258,7 @@ func TestARunsCgroupFollowsFromItsName(t *testing.T) {
 	r := newRig(t, Settings{})
 	b, _ := r.breed("env -i", 0)
 	r.Close()
-	neighbors := (&run{site: r.site}).plan(b.Dir, job.Assignment{}).Group
+	neighbors := (&run{site: r.site}).plan(b.Dir, job.Assignment{}, "").Group
 	forged := r.site.folders.path(runID{job.TaskID{Job: "forged"}, 1})
 	r.check(os.Mkdir(forged, 0o700))
 	lookalike := filepath.Join(t.TempDir(), supervisor.GroupName(forged))

@@ -31,8 +31,6 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	r.record.CPU = order.Spec.CPU
 	r.record.SetAside = order.Spec.Needs().Memory
 	r.record.Tables = order.Spec.Delegation.Tables
-	r.record.TokenDigest = job.DigestOfToken(order.Env[job.EnvToken])
-	r.update(func(report *job.Report) { report.TokenDigest = r.record.TokenDigest })
 	if check, ok := order.Spec.Check(); ok {
 		r.record.Health = &check
 	}
@@ -55,6 +53,11 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	token := order.Token()
+	r.record.TokenDigest = job.DigestOfToken(token)
+	if err := r.site.folders.save(r.record); err != nil {
+		return explainFileError(err)
+	}
 	// The user is chosen last. Until the task has a process, a node in another network namespace could choose it too.
 	user, ticket, err := r.site.reserveUser()
 	if err != nil {
@@ -68,8 +71,10 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		return explainFileError(err)
 	}
 	r.user = user
-	r.update(func(report *job.Report) { report.Ports, report.Reason = r.record.Ports, "" })
-	r.handle, err = supervisor.Launch(dir, r.plan(dir, order), r.currentTerms(), tickets)
+	r.update(func(report *job.Report) {
+		report.Ports, report.TokenDigest, report.Reason = r.record.Ports, r.record.TokenDigest, ""
+	})
+	r.handle, err = supervisor.Launch(dir, r.plan(dir, order, token), r.currentTerms(), tickets)
 	return err
 }
 
@@ -117,11 +122,11 @@ func explainFileError(err error) error {
 	return fmt.Errorf("cannot write a task's files: %w", pathError.Err)
 }
 
-func (r *run) plan(dir string, order job.Assignment) supervisor.Plan {
+func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Plan {
 	s := r.site
 	return supervisor.Plan{
 		Sandbox: sandbox.Spec{
-			Command: order.Spec.Command, Env: r.environment(order), Dir: filepath.Join(dir, workDir),
+			Command: order.Spec.Command, Env: r.environment(order, token), Dir: filepath.Join(dir, workDir),
 			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
 		},
 		Group:      r.group(),
@@ -146,10 +151,10 @@ func (r *run) restoreLimits() {
 }
 
 // environment takes nothing from the node's own but its PATH.
-func (r *run) environment(order job.Assignment) map[string]string {
+func (r *run) environment(order job.Assignment, token string) map[string]string {
 	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath), job.EnvAddr: r.site.Addr}
 	maps.Copy(env, order.Spec.Env)
-	maps.Copy(env, order.Env)
+	env[job.EnvToken] = token
 	env[job.EnvJob], env[job.EnvTask], env[job.EnvLeaseEpoch] = r.id.Task.Job, strconv.Itoa(r.id.Task.Index), fmt.Sprint(r.id.Epoch)
 	env[job.EnvNode], env[job.EnvHost] = r.site.Node, r.site.host
 	for name, port := range r.record.Ports {

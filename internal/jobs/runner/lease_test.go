@@ -3,10 +3,15 @@
 package runner
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -66,7 +71,7 @@ func TestEitherKeeperIsEnough(t *testing.T) {
 
 func (r *rig) noCgroupIsLeft() {
 	for _, lease := range r.leases {
-		group := (&run{site: r.site}).plan(r.site.folders.path(runID{lease.Task, lease.Epoch}), job.Assignment{}).Group
+		group := (&run{site: r.site}).plan(r.site.folders.path(runID{lease.Task, lease.Epoch}), job.Assignment{}, "").Group
 		for _, dir := range []string{group.Unified, group.Memory, group.CPU} {
 			if _, err := os.Stat(dir); err == nil {
 				r.Errorf("%s is left", dir)
@@ -180,13 +185,30 @@ func TestATasksTokenDigestOutlastsARestartOfItsNode(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Settings{})
 	lease := r.grant(shell("echo up; exec sleep 3000"))
-	lease.Env = map[string]string{job.EnvToken: "its token"}
+	lease.Token = func() string { return "its token" }
 	r.awaitLine(r.assign(lease), "up")
 	before := r.reportOf(lease).TokenDigest
 	r.Close()
 	r.open()
 	if after, want := r.reportOf(lease).TokenDigest, job.DigestOfToken("its token"); before != want || after != want {
 		t.Errorf("the digest is %q, and was reported as %q before the restart and %q after", want, before, after)
+	}
+}
+
+// A job's tokens may be revoked while its task's files are being fetched.
+func TestATasksTokenIsMadeAfterItsFilesAreFetched(t *testing.T) {
+	t.Parallel()
+	var fetches atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { fetches.Add(1) }))
+	t.Cleanup(server.Close)
+	r := newRig(t, Settings{})
+	spec := shell("echo $CELLSTONE_TOKEN; echo up; exec sleep 3000")
+	spec.Files = []job.File{{Source: server.URL + "/empty", SHA256: fmt.Sprintf("%x", sha256.Sum256(nil))}}
+	lease := r.grant(spec)
+	lease.Token = func() string { return fmt.Sprint("fetched=", fetches.Load() > 0) }
+	r.awaitLine(r.assign(lease), "up")
+	if token := r.printed(lease)[0]; token != "fetched=true" {
+		t.Errorf("the task's token says %s", token)
 	}
 }
 
@@ -298,9 +320,9 @@ func TestANewLeaseEndsTheOldOneFirst(t *testing.T) {
 	r := newRig(t, Settings{noPIDNamespaces: true}) // The new run has to be able to see the old one.
 	b, _ := r.breed("env -i", 0)
 	next := r.grant(shell("for p in $OLD; do ! test -e /proc/$p || exit; done"))
-	next.Task, next.Env = b.Lease.Task, map[string]string{}
+	next.Task, next.Spec.Env = b.Lease.Task, map[string]string{}
 	for _, line := range r.printed(b.Lease) {
-		next.Env["OLD"] += line + " "
+		next.Spec.Env["OLD"] += line + " "
 	}
 	r.ends(r.assign(next), job.Succeeded, "")
 }

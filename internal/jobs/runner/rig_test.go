@@ -127,6 +127,7 @@ func shell(script string) job.Template { return job.Template{Command: job.Comman
 func (r *rig) grant(spec job.Template) job.Lease {
 	r.epoch++
 	order := job.Assignment{Task: job.TaskID{Job: "test", Index: int(r.epoch)}, Epoch: r.epoch, Boot: r.Fitness().Boot, Spec: spec}
+	order.Token = func() string { return "" }
 	return job.Lease{Assignment: order, Until: r.Now() + forever}
 }
 

@@ -33,7 +33,7 @@ func TestATaskGetsItsOwnThingsAndNoOthers(t *testing.T) {
 	defer syscall.Close(leaked)
 	r := newRig(t, Settings{})
 	lease := r.grant(shell(`echo $$; ls /proc/$$/fd >fds; echo $(cat fds); echo hello >$HOME/file; cat file >/dev/stdout; env`))
-	lease.Spec.Env, lease.Spec.Ports, lease.Env = map[string]string{"MODE": "live"}, []string{"http"}, map[string]string{job.EnvToken: "its own"}
+	lease.Spec.Env, lease.Spec.Ports, lease.Token = map[string]string{"MODE": "live"}, []string{"http"}, func() string { return "its own" }
 	report := r.ends(r.assign(lease), job.Succeeded, "")
 	lines := r.printed(lease)
 	for _, want := range []string{

@@ -124,7 +124,10 @@ func (m *machine) runOf(l job.Lease) *run {
 	if i := slices.IndexFunc(m.running, same); i >= 0 {
 		return m.running[i]
 	}
-	holder, _ := fence.Verify(l.Env[job.EnvToken], "")
+	var holder fence.Claims
+	if l.Token != nil { // No order to start has come for a lease from before a restart.
+		holder, _ = fence.Verify(l.Token(), "")
+	}
 	r := &run{Report: job.Report{Task: l.Task, Epoch: l.Epoch, State: job.Preparing}, machine: m, holder: holder.Holder, until: l.Until, pool: cell.PoolCheckout}
 	if m.running = append(m.running, r); holder.Batch {
 		r.pool = cell.PoolBatch

@@ -88,10 +88,10 @@ type Assignment struct {
 	// because its disk, which may be old or empty, cannot prove that it never ran.
 	Boot cell.Boot `json:"boot"`
 
-	// These two matter only until the task has started. Env holds EnvToken and
-	// EnvAddr. The runner sets the other variables above, and EnvAddr if it is absent.
-	Spec Template          `json:"spec"`
-	Env  map[string]string `json:"env,omitempty"`
+	// These two matter only until the task has started. Token makes EnvToken, on any goroutine. The runner calls it
+	// once the task's files are in place, so that the token outlives every revocation from before the start.
+	Spec  Template      `json:"spec"`
+	Token func() string `json:"-"`
 
 	// Stop gives notice: SIGTERM, and SIGKILL once Grace has passed. The lease must
 	// be renewed meanwhile. Notice cannot be taken back, but can be shortened.

@@ -63,6 +63,7 @@ func (r *rig) grant(m *Machine, epoch job.LeaseEpoch, orders ...*Order) *Instanc
 	var leases []job.Lease
 	for _, o := range orders {
 		a := job.Assignment{Task: job.TaskID{Job: o.Spec.Name}, Epoch: epoch, Boot: m.boot, Spec: o.Spec.Template}
+		a.Token = func() string { return "" }
 		leases = append(leases, job.Lease{Assignment: a, Until: m.Now() + job.LeaseTerm})
 	}
 	m.Assign(leases)

@@ -68,7 +68,7 @@ func (r *run) start(a job.Assignment) {
 		return
 	}
 	m, f := r.machine, r.machine.floor
-	in := &Instance{program: programOf(a.Spec), Task: a.Task, Epoch: a.Epoch, Token: a.Env[job.EnvToken], Machine: m, Began: f.world.Now()}
+	in := &Instance{program: programOf(a.Spec), Task: a.Task, Epoch: a.Epoch, Token: a.Token(), Machine: m, Began: f.world.Now()}
 	f.begin(in)
 	r.instance, r.State, r.Healthy = in, job.Running, true
 	if !in.Endless() {
