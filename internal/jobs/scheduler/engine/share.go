@@ -261,7 +261,11 @@ func (d *Shard) Deal(name string, cells []string, routes Routes) {
 	}
 	// A shard that is waiting has no task in line. Those of a new job can be dealt all the same, and are sent after the wait.
 	isNew := d.Waiting() && p.Serial > d.lastAtOpen
-	free := func(t *task) bool { return t.ready() || isNew && t.here() && t.State == queued && t.wanted() }
+	free := func(t *task) bool {
+		// A task may be waiting for its last permits, and takes that wait with it. It could not take a backoff.
+		awaitsPermits := t.line != nil && !d.Waiting() && t.retryAt <= d.board.now
+		return t.ready() || awaitsPermits || isNew && t.here() && t.State == queued && t.wanted()
+	}
 	for _, t := range p.tasks {
 		held[t.In] += oneIf(!free(t) && !t.State.ended())
 	}
