@@ -120,3 +120,26 @@ func (sc *scene) mustHaveJobOf(o *jobcheck.Order, count int) {
 		return err
 	})
 }
+
+// The directory has had no account of the standby's streams since before the disks that are put back.
+// See journal/5724-a-restored-standby-dropped-jobs-with-no-warning.md.
+func TestStoryAFailoverSaysThatJobsMayBeLostIfTheRestoredStandbyWasOutOfSight(t *testing.T) {
+	tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.routes.cut(sc.routes.bothWays(sc.standby, sc.directory))
+		sc.wait(5 * time.Second)
+		sc.acceptJob(service) // So the disks have more than was last reported.
+		disks := sc.standby.backUp()
+		sc.wait(2 * time.Second)
+		sc.scaleJob(service, 1)
+		sc.home.each((*machine).cutPower)
+		sc.standby.restore(disks)
+		sc.standby.calm()
+		sc.routes.heal()
+		sc.wait(10 * time.Second)
+
+		req := adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true, DryRun: true}
+		f, err := ask[adminapi.Failover](sc.directory, directory.MethodFailover, req)
+		sc.must(err == nil && f.Loss == nil && slices.ContainsFunc(f.Streams, adminapi.StreamStatus.OfJobs), "the failover says %+v: %v", f, err)
+	})
+}

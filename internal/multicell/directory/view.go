@@ -66,6 +66,7 @@ type sighting struct {
 	slow    bool // The cell's calls to the directory are, but a poll can still come back in time.
 
 	directAt time.Duration // Of the last report that was not relayed.
+	unseenAt time.Duration // Of the last that showed the cell to be running while there was no recent account of its streams.
 
 	// lastStreams are that report's, while it is recent. A relayed report has none, and on a slow link both kinds arrive.
 	lastStreams map[fleet.StreamID]fleet.StreamReport
@@ -109,11 +110,11 @@ func (s sighting) aged(now time.Duration) sighting {
 func (v *view) observe(r fleet.Report) {
 	next := sight(r, v.now)
 	if last := v.cells[r.Cell]; !r.Relayed {
-		next.directAt, next.lastStreams = v.now, next.streams
+		next.directAt, next.lastStreams, next.unseenAt = v.now, next.streams, last.unseenAt
 	} else {
-		next.directAt = last.directAt
+		next.directAt, next.unseenAt = last.directAt, v.now
 		if v.now-last.directAt < liveFor {
-			next.lastStreams = last.lastStreams
+			next.lastStreams, next.unseenAt = last.lastStreams, last.unseenAt
 		}
 	}
 	next.enacted = map[fleet.SpanID]fleet.Revision{}
