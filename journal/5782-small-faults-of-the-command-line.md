@@ -21,6 +21,16 @@ If every node in `--addr` is still starting, `node vouch` is refused like any ot
 **Not changed: `node wait NODE` takes 2 s beside a silent cell.** It spends them once, looking for a [namesake](5588-one-node-name-in-two-cells.md). To give up sooner would miss one in a cell that is only slow, and pass the wrong node.
 `node wait CELL/NODE` does not look if it is sent to that cell, and the manual now says so.
 
+## Two later leads
+
+An independent test of the operator's tools saw both on real processes.
+
+**A restore that another run had finished exited 3 with "Nothing was changed", although it had stored keys.** It shared its kind of error with a run that is refused before it begins.
+It now exits 1, with the same code. Exit code 4 would advise a repeat, which is refused. `TestOnlyARestoreThatNeverBeganSaysThatNothingWasChanged` failed before the fix. We did not repeat the race on real processes.
+
+**Status advises `node vouch` for a node whose log is missing or damaged.** Not fixed. The advice says "if no disk was restored, emptied or damaged", and the node refuses with the right next step, so nothing is lost.
+The fix is to put what `Host.VouchForDisk` knows in the node's report. That changes the reports in every simulation with a wiped disk, and no time was left to run those again.
+
 ## Leads of the tests of 8ccf7e51
 
 We looked each one up in the journal, and read the code of those that no entry covers. We ran none.

@@ -150,7 +150,7 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 func (r *Restore) checkUnderWay(ctx context.Context) error {
 	held, err := call(ctx, r.fleet, MethodClaim, nil)
 	if err == nil && held.LastRestored > r.claim.LastRestored {
-		return errEnded
+		return ErrEnded
 	}
 	return err
 }

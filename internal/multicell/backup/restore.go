@@ -68,8 +68,8 @@ func ErrRestoring(other string) error {
 var ErrOvertaken = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another restore has finished since this one checked the fleet").
 	Advise("Run the command again, to check the fleet as it is now.")
 
-// errEnded stops a run that has been overtaken after it began.
-var errEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has finished this restore, so this one has stopped").
+// ErrEnded stops a run that has been overtaken after it began. It may have made tables and stored keys.
+var ErrEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has finished this restore, so this one has stopped").
 	Advise("Nothing more is needed.")
 
 func (r *Restore) checkEmpty(ctx context.Context) error {
@@ -158,8 +158,8 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err == nil {
 		err = r.loadAll(ctx)
 	}
-	if errors.Is(err, errEnded) {
-		return errEnded
+	if errors.Is(err, ErrEnded) {
+		return ErrEnded
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}

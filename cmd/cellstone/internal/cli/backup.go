@@ -86,15 +86,26 @@ func (a *app) restore(ctx context.Context, r *backup.Restore, dryRun bool) error
 	if dryRun {
 		return a.say(object, "Nothing was changed. Backup %s can be restored: %s.", m.ID, backupSummary(m))
 	}
-	if err := r.Run(ctx); errors.Is(err, backup.ErrEndUnconfirmed) {
-		return fail(exitUnknown, "interrupted", "%v", err).
-			advise("Run the same command again. If that is refused because a table has keys, the restore is complete.")
-	} else if errors.Is(err, backup.ErrInterrupted) {
-		return fail(exitUnknown, "interrupted", "%v", err).advise("Some of its keys may be missing. Run the same command again.")
-	} else if err != nil {
-		return err
+	if err := r.Run(ctx); err != nil {
+		return restoreFailure(err)
 	}
 	return a.say(object, "Backup %s is restored: %s.", m.ID, backupSummary(m))
+}
+
+// restoreFailure leaves an error as a refusal only if the run has changed nothing.
+func restoreFailure(err error) error {
+	switch {
+	case errors.Is(err, backup.ErrEndUnconfirmed):
+		return fail(exitUnknown, "interrupted", "%v", err).
+			advise("Run the same command again. If that is refused because a table has keys, the restore is complete.")
+	case errors.Is(err, backup.ErrInterrupted):
+		return fail(exitUnknown, "interrupted", "%v", err).advise("Some of its keys may be missing. Run the same command again.")
+	case errors.Is(err, backup.ErrEnded):
+		stopped := classify(err)
+		stopped.exit = exitFailed
+		return stopped
+	}
+	return err
 }
 
 func (a *app) backupOptions(cmd *cobra.Command) *backup.Options {
