@@ -31,22 +31,27 @@ But a sick node keeps a fleet from counting as settled, and its probation double
 | --- | --- |
 | A lower rate, fewer retries or a bounded backlog | It changes every run. The requests that pile up in an outage and arrive together are a part of the test. |
 | Ease off once a request has failed for a minute | A fleet that collapses on a sound machine would then pass. |
-| **Ease off only while the drill's own process is late** | Taken. The load is then no longer the one that was asked for. |
+| Ease off whenever the drill's own process is late | Our first version. An independent review found it weaker: the client runs in that process and the nodes share its cores, so a fault of theirs could earn the relief. |
+| **Ease off only if it is late and other work fills the machine** | Taken. |
 
 ## Fix
 
-`Options.SharedMachine` is set by the tests that share the machine. The tests that run alone, `cellstone drill` and the soak runs do not set it.
+`Options.SharedMachine` is set by the tests that `scripts/test` runs beside others. The tests that run alone, a plain `go test`, `cellstone drill` and the soak runs do not set it.
+The drill then reads the kernel's counters each second. The machine is crowded if under a tenth of its time is spare, and over half goes to other programs or is stolen by the host.
 
-- Once the load is a whole deadline behind its schedule, callers stop retrying, overdue carts are dropped, and unknown writes are repeated at the rate of new ones (`checkout/brake.go`). New carts still arrive at the full rate.
+- If it is crowded and the load is a whole deadline behind its schedule, callers stop retrying, overdue carts are dropped, and unknown writes are repeated at the rate of new ones (`checkout/brake.go`). New carts still arrive at the full rate.
   That ends when no retry is left and the load has kept time for 10 s. The report has a line `starved`.
-- The drill notes when its own timer is over 500 ms late. A task that ended within a lease of such a time is no `needless_restart`, and `most-full` begins its whole duration again. No check of safety is excused.
+- If it is crowded and the drill's own timer is over 500 ms late, that time counts as starved. Over 4 s of it in a task's last lease excuses `needless_restart`; a shorter pause must cost nothing.
+  An unknown outcome in `most-full` within 3 s of it makes that scene begin its whole duration again. An acknowledged write or a failed read is never excused, and nor is any check of safety.
 
-`TestTheBrakeEndsAStormThatAFrozenMachineBegan` shows a store that never recovers without the brake. `TestTheBrakeChangesNothingForALoadThatKeepsTime` and four cases in `jobhistory` hold the limits.
-
-The cost: a fleet that collapses under retries could hide it by making the drill late. The overload drills, which test that on purpose, have a crowd that is never braked.
+`TestTheBrakeEndsAStormThatAFrozenMachineBegan` shows a store that never recovers without the brake. `TestTheBrakeChangesNothingForALoadThatKeepsTime`, `TestOnlyOtherWorkMakesAMachineCrowded` and five cases in `jobhistory` hold the limits.
+Beside 40 busy loops for a minute on five cores, `bad-disk` braked, and passed. The two excuses were not seen at work on real processes.
 
 ## What it does not cure
 
 A fleet whose machine is too small even for the first attempts. On one core, `bad-disk` crawled with and without the brake. After one minute of busy loops on three cores, it recovered without the brake too, so a wrong guess of ours was that any dip starts the storm.
+`cell-chaos` with the race detector needs six cores. On five, with the first version of the brake, it made progress but had not ended after nine minutes. So the brake's gain is shown only on a model of a store, and the runner must still leave room ([5800](5800-tests-starved-on-a-slow-host.md)).
+
+Nor does it make a cell complete more when it is offered many times its capacity. In `cell-chaos` the cell completed almost nothing for five minutes, and we did not separate the cell's part in that from the machine's.
 
 [3110](3110-a-job-shard-waits-after-a-cold-start.md) saw `cell-jobs` and `task-failover` fail `no_progress` on a loaded machine. The first fits this cause. The second had ranges with no leader after three restarts, which this does not explain, and it did not recur here.

@@ -192,34 +192,40 @@ func (s *stage) expectOnlyRefusals() {
 	for _, r := range s.round.ranges {
 		keys = append(keys, s.newKeyIn(r))
 	}
-	tryAll := func() (problem string) {
-		ctx, cancel := s.patiently()
-		defer cancel()
-		for _, key := range keys {
-			_, err := s.ballast.table.Put(ctx, key, []byte("x"))
-			refusal, ok := errors.AsType[*client.Error](err)
-			if !ok || refusal.Outcome != client.ErrRefused || refusal.Code != "disk_full" {
-				return fmt.Sprintf("a write of %s was not cleanly refused, and got: %v", key, err)
-			}
-			if _, err := s.ballast.table.Get(ctx, key); err != nil {
-				return fmt.Sprintf("a read of %s got: %v", key, err)
-			}
-		}
-		return ""
-	}
 	s.await(func(adminapi.Status) string {
-		began := time.Now()
-		if problem := tryAll(); problem != "" {
+		if problem, _ := s.tryFullRanges(keys); problem != "" {
 			return problem
 		}
 		for until := time.Now().Add(s.Duration); time.Now().Before(until); s.hold(pollEvery) {
-			if problem := tryAll(); problem != "" {
-				if s.hold(starvedAfter); !s.starvedSince(began) {
-					s.must(errors.New(problem))
-				}
-				return problem // An election leaves the outcome of a write unknown, so the whole duration begins again.
+			began := time.Now()
+			problem, wrong := s.tryFullRanges(keys)
+			if problem == "" {
+				continue
 			}
+			s.hold(2 * machineLookEvery) // Until the machine has been looked at.
+			if wrong || !s.starvedSince(began.Add(-starvingLingers)) {
+				s.must(errors.New(problem))
+			}
+			return problem // An election leaves the outcome of a write unknown, so the whole duration begins again.
 		}
 		return ""
 	})
+}
+
+// tryFullRanges describes the first write that was not refused as disk_full, or read that failed. It is wrong if no
+// delay can explain it.
+func (s *stage) tryFullRanges(keys []string) (problem string, wrong bool) {
+	ctx, cancel := s.patiently()
+	defer cancel()
+	for _, key := range keys {
+		_, err := s.ballast.table.Put(ctx, key, []byte("x"))
+		refusal, ok := errors.AsType[*client.Error](err)
+		if !ok || refusal.Outcome != client.ErrRefused || refusal.Code != "disk_full" {
+			return fmt.Sprintf("a write of %s was not cleanly refused, and got: %v", key, err), !errors.Is(err, client.ErrUnknown)
+		}
+		if _, err := s.ballast.table.Get(ctx, key); err != nil {
+			return fmt.Sprintf("a read of %s got: %v", key, err), true
+		}
+	}
+	return "", false
 }

@@ -117,9 +117,9 @@ type Options struct {
 	// then reports the shares of traffic that were served, and does not fail for them.
 	NoOverload bool
 
-	// SharedMachine says that other work may starve the drill. It changes nothing while the drill's own process keeps
-	// time. If that falls behind, the checkout load holds its retries back, and the delay counts as a fault: it may cost
-	// a task its lease, or a write its clean refusal.
+	// SharedMachine says that other work may starve the drill. It changes nothing unless that work fills the
+	// machine and the drill's own process falls behind. The checkout load then holds its retries back, and the delay
+	// counts as a fault: it may cost a write its clean refusal, and a long one may cost a task its lease.
 	SharedMachine bool
 
 	// Patience bounds each wait for something that the cell must do unaided.

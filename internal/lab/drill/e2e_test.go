@@ -45,7 +45,7 @@ func play(t *testing.T, name string, o drill.Options) *drill.Report {
 		}
 	})
 	o.Rate, o.RecordRate, o.Progress = cmp.Or(o.Rate, 200), cmp.Or(o.RecordRate, 500), func(line string) { t.Log(line) }
-	o.SharedMachine = !testjob.RunsAlone()
+	o.SharedMachine = testjob.SharesMachine()
 	report, err := d.Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)

@@ -141,7 +141,7 @@ func (s *stage) shopConfig(rounds int) checkout.Config {
 	// the requests which pile up in a long outage all arrive when it ends.
 	cfg.Retries = int(client.DefaultTimeout/cfg.Deadline) - 1
 	if s.SharedMachine {
-		cfg.BrakeAfter = cfg.Deadline
+		cfg.BrakeAfter, cfg.MayBrake = cfg.Deadline, s.machineIsCrowded
 	}
 	cfg.Items = min(cfg.Items, int(s.Rate*stockingSeconds))
 	cfg.Duration = min(time.Duration(rounds)*(s.Duration+roundAllowance)+5*s.Patience, 24*time.Hour)

@@ -89,7 +89,7 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 	background.Go(func() { s.recorder.Run(loaded) })
 	background.Go(func() { s.watch(loaded) })
 	if s.SharedMachine {
-		background.Go(func() { s.watchOwnTimer(loaded) })
+		background.Go(func() { s.watchMachine(loaded) })
 	}
 	if s.Cells > 1 {
 		s.watchCells(loaded, &background)

@@ -60,6 +60,7 @@ type stage struct {
 	seenDead      map[string]bool
 	deathsChecked bool // In this scene.
 	seconds       []second
+	crowded       bool // By other work, at the last look.
 	starved       []phase
 }
 

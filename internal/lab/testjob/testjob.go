@@ -49,5 +49,5 @@ func Alone(t *testing.T) {
 	}
 }
 
-// RunsAlone reports whether the runner has given this process the whole machine.
-func RunsAlone() bool { return alone }
+// SharesMachine reports whether the runner may have other jobs running beside this one.
+func SharesMachine() bool { return name != "" && !alone }

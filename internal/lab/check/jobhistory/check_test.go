@@ -83,12 +83,13 @@ func TestEachCheckOfJobsCanFail(t *testing.T) {
 
 		"a task is killed in a calm": {func(st *story) { st.period(Calm, 5*s, 15*s, "n1") }, NeedlessRestart},
 		"a finished task is rerun":   {func(st *story) { st.old.Finished = 10 * s; st.period(Calm, 5*s, 26*s, "n1") }, NeedlessRestart},
-		"the machine starved later":  {func(st *story) { st.period(Calm, 5*s, 30*s, "n1"); st.period(Starved, 11*s, 13*s) }, NeedlessRestart},
+		"the machine starved later":  {func(st *story) { st.period(Calm, 5*s, 30*s, "n1"); st.period(Starved, 11*s, 20*s) }, NeedlessRestart},
 		"it starved a lease earlier": {func(st *story) {
 			st.old.lastsUntil(20 * s)
 			st.period(Calm, 5*s, 30*s, "n1")
-			st.period(Starved, 6*s, 7*s)
+			st.period(Starved, 1*s, 7*s)
 		}, NeedlessRestart},
+		"it starved only briefly":     {func(st *story) { st.period(Calm, 5*s, 30*s, "n1"); st.period(Starved, 4*s, 8*s) }, NeedlessRestart},
 		"starving excuses no overlap": {func(st *story) { st.old.lastsUntil(26 * s); st.period(Starved, 10*s, 30*s) }, TwoInstances},
 		"a child is left":             {func(st *story) { st.child.Gone = 0 }, TaskLingered},
 
@@ -132,7 +133,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a calm for another job":           func(st *story) { st.period(Calm, 5*s, 70*s, "n1").Job = "b" },
 		"a calm after the loss":            func(st *story) { st.period(Calm, 11*s, 70*s, "n1") },
 		"a task is made to fail in a calm": func(st *story) { st.old.MadeToFail = true; st.period(Calm, 5*s, 30*s, "n1") },
-		"the machine starves in a calm":    func(st *story) { st.period(Calm, 5*s, 30*s, "n1"); st.period(Starved, 6*s, 8*s) },
+		"the machine starves in a calm":    func(st *story) { st.period(Calm, 5*s, 30*s, "n1"); st.period(Starved, 4*s, 9*s) },
 		"a loan":                           func(st *story) { st.period(InPool, 9*s, 11*s, "n1").Pool = "checkout" },
 		"a submission from before a cut":   func(st *story) { st.period(NoMajority, 48*s+1, 50*s) },
 		"an unknown job is never seen":     func(st *story) { st.Jobs[2].Submissions[0].Outcome = history.Unknown },

@@ -113,9 +113,16 @@ func (c *checker) checkCalm() {
 	}
 }
 
-// starvedAtItsEnd reports whether the machine was starved while a process's last lease could have been renewed.
+// harmlessPause is the longest pause that must cost no task its lease.
+const harmlessPause = 4 * time.Second
+
+// starvedAtItsEnd reports whether the machine was starved for longer than that in a process's last lease.
 func (c *checker) starvedAtItsEnd(p *Process) bool {
-	return slices.ContainsFunc(c.periods(Starved), func(s *Period) bool { return s.Start < p.Gone && p.Alive-job.LeaseTerm < s.End })
+	var starved time.Duration
+	for _, s := range c.periods(Starved) {
+		starved += max(min(s.End, p.Gone)-max(s.Start, p.Alive-job.LeaseTerm), 0)
+	}
+	return starved > harmlessPause
 }
 
 // checkPools holds the processes on each node against each other, and against

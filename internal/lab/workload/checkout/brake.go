@@ -32,7 +32,7 @@ func (l *lane) checkSchedule(now time.Duration) {
 		due = min(due, l.arrival(l.nextCart))
 	}
 	switch b := &l.brake; {
-	case now-due > l.cfg.BrakeAfter:
+	case now-due > l.cfg.BrakeAfter && (b.on || l.cfg.MayBrake()):
 		b.on, b.lastLate = true, now
 	case len(l.retries) == 0 && now-b.lastLate > brakeFor:
 		b.on = false

@@ -37,11 +37,11 @@ func (s *hostedStore) RangeOf(key []byte) uint64 {
 	return s.store.RangeOf(key)
 }
 
-func runHosted(t *testing.T, freezeFor, brakeAfter time.Duration) (r *Result) {
+func runHosted(t *testing.T, freezeFor time.Duration, mayBrake bool) (r *Result) {
 	bubble.Test(t, func(t *testing.T) {
 		cfg := blockingConfig()
 		cfg.Rate, cfg.Items, cfg.Retries, cfg.Duration, cfg.Patience = 20, 10, 9, 30*time.Second, 10*time.Second
-		cfg.BrakeAfter = brakeAfter
+		cfg.BrakeAfter, cfg.MayBrake = time.Second, func() bool { return mayBrake }
 		r, _ = Run(t.Context(), newHostedStore(freezeFor), cfg)
 		time.Sleep(time.Hour) // Calls outlast a run that gave up.
 	})
@@ -49,10 +49,10 @@ func runHosted(t *testing.T, freezeFor, brakeAfter time.Duration) (r *Result) {
 }
 
 func TestTheBrakeEndsAStormThatAFrozenMachineBegan(t *testing.T) {
-	if r := runHosted(t, 2*time.Second, 0); r.Correct {
+	if r := runHosted(t, 2*time.Second, false); r.Correct {
 		t.Fatalf("the store recovered with no brake, so this test shows nothing:\n%v", r)
 	}
-	r := runHosted(t, 2*time.Second, time.Second)
+	r := runHosted(t, 2*time.Second, true)
 	mustBeCorrect(t, r)
 	if r.Counts.Paced == 0 || r.WritesPerS < 15 {
 		t.Errorf("%d retries were paced in:\n%v", r.Counts.Paced, r)
@@ -60,7 +60,7 @@ func TestTheBrakeEndsAStormThatAFrozenMachineBegan(t *testing.T) {
 }
 
 func TestTheBrakeChangesNothingForALoadThatKeepsTime(t *testing.T) {
-	if c := runHosted(t, 800*time.Millisecond, time.Second).Counts; c.Retries == 0 || c.Paced != 0 || c.Dropped != 0 {
+	if c := runHosted(t, 800*time.Millisecond, true).Counts; c.Retries == 0 || c.Paced != 0 || c.Dropped != 0 {
 		t.Errorf("want retries, none of them paced, and no dropped cart: %+v", c)
 	}
 }

@@ -72,9 +72,10 @@ type Config struct {
 	// cart that is due at the bound is dropped, and counted.
 	MaxBacklog int
 
-	// BrakeAfter, if above zero, ends a retry storm once the load's own process is so far behind its schedule.
-	// It is for runs that check answers on a shared machine. A measurement leaves it at zero.
+	// BrakeAfter, if above zero, ends a retry storm once the load's own process is so far behind its schedule,
+	// and MayBrake says that other work is to blame. It is for runs that check answers on a shared machine.
 	BrakeAfter time.Duration
+	MayBrake   func() bool
 
 	// Patience is how long to wait for a store that has stopped answering, or
 	// for another copy, before giving up.
