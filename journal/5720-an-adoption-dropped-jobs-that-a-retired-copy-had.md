@@ -14,14 +14,18 @@ Status advised `cell adopt`, which left 0 of 8 jobs, on real processes. The retu
 | Use the check that frees a replaced standby. | It needs a successor, and a closed home gets none. |
 | **Have an adoption compare the copies' last confirmed changes.** | Chosen. Every range stores that version for its [marks](5300-a-restored-home-with-no-follower-to-ask.md). A home whose version is lower went back to before the copies parted, so the kept copy has all that it has. |
 
-**Fix.** Cells report that version for such copies. `cell adopt` waits for the report of a cell that is up, and moves the span to the later copy, in the same way as to a standby. It says so, and that jobs may be missing.
+**Fix.** Cells report that version for such copies. `cell adopt` waits for that report, and moves the span to the later copy, in the same way as to a standby. It says so, and that jobs may be missing.
 Status names the cell to bring back first. An old home counts only if its successor went back to before the promotion, so that both versions come from one cell's clocks.
 
 Our first version knew only of the dismissed standby, and its story passed. The real fleet then kept 4 of 8, which showed the old home's half. It now keeps all eight.
 
+Our second version waited only for a cell that had reported in the last 3 s. An independent test (probe-1) followed status's advice half a second after starting the cell, and lost all eight in four runs of four.
+A silent cell now counts until it has been retired. The adoption opens the home's other spans meanwhile, and exits 4.
+
 **Test.** `TestStoryAnAdoptionTakesJobsFromTheLaterOfTwoCopies`.
 
 **Cost.** An optional field in reports, in the directory's record and in the command's JSON. A cell that reports but cannot read its copy holds up the adoption until it is stopped, as the refusal says.
+If the cell is lost, its retirement is one more command before those jobs run again.
 
-**Left.** An adoption while that cell is down still gives the jobs up, as status says. The cell was failed over, and the home's other spans cannot wait for it for ever.
+**Left.** An adoption does not wait for a cell that was failed over with `--stopped`, as status says.
 A copy whose last confirmed change is from before folder format 8 has no version, and is not chosen. If both cells are restored, and the kept copy to the middle of its backfill, it can be later and yet lack jobs.

@@ -118,10 +118,16 @@ func (o *hastyOperator) trust(s *site) {
 }
 
 func (o *hastyOperator) adopt(s *site) {
+	before := o.chronicle.Map
 	reply, err := ask[adminapi.Adopted](o.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: s.name})
 	o.step("adopt %s: %d spans, %v", s.name, len(reply.Spans), err)
 	if err == nil && !reply.Repeat {
 		o.note(homeAdopted, nil)
+		o.giveUpJobs(func(span fleet.Span) bool { // A retired copy lacks the jobs that were accepted after it, as the command says.
+			was, _ := before.Span(span.ID)
+			moved := span.HomeBehind || slices.Contains(reply.JobsMovedTo, span.Home.Cell)
+			return len(reply.JobsMovedTo) > 0 && was.Home.Cell == s.name && was.Standby == nil && moved
+		})
 	}
 	for _, named := range reply.Spans {
 		if o.adopted[named.ID] != named.Epoch { // A repeat does not excuse the jobs that have been accepted since.

@@ -20,7 +20,9 @@ func TestStoryAPromotedHomeThatGoesBackDropsNoJobUnasked(t *testing.T) {
 			undo()
 			sc.mustHaveJob(accepted)
 		},
-		"it is adopted": func(sc *scene, accepted *jobcheck.Order, _ func()) {
+		"it is adopted without its old home": func(sc *scene, accepted *jobcheck.Order, _ func()) {
+			_, err := sc.operator.awaitFailover(adminapi.FailoverRequest{Cell: sc.home.name, Stopped: true, Partial: true})
+			sc.must(err == nil, "the old home's retirement ended in %v", err)
 			sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.standby.name})
 			sc.acceptJob(accepted)
 		},

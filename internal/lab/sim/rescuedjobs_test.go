@@ -89,10 +89,12 @@ func TestStoryAnAdoptionTakesJobsFromTheLaterOfTwoCopies(t *testing.T) {
 				sc.wait(markTime)
 				restored.restore(disks)
 				restored.calm()
+				sc.wait(10 * time.Second)
+				reply, err := ask[adminapi.Adopted](sc.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: restored.name})
+				sc.must(err != nil || !reply.Serving, "the jobs were adopted before %s had returned: %+v", lost.name, reply)
 				lost.each((*machine).start)
 				sc.wait(10 * time.Second)
 
-				var reply adminapi.Adopted
 				sc.await("the adoption", func() (err error) {
 					reply, err = ask[adminapi.Adopted](sc.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: restored.name})
 					return err

@@ -43,15 +43,23 @@ func (d *draft) laterCopy(s fleet.Span) (later fleet.Copy, found bool) {
 	return later, found
 }
 
-// checkKeptJobs refuses to adopt a span while a cell that may be up has yet to say what jobs it keeps.
-func (d *draft) checkKeptJobs(s fleet.Span) error {
-	for _, c := range s.KeptJobCopies(d.lostPromotion(s)) {
-		if d.silence(c.Cell) < liveFor && !d.account(s, c.Cell).Enacted {
-			return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s may have accepted jobs that %s has lost, and has yet to read them", c.Cell, s.Home.Cell).
-				Advise("Wait for %s. To give those jobs up, stop its nodes, and run this again.", c.Cell)
+// awaitedKeeper returns a cell that may keep jobs which a span's home has lost, and has yet to say so, or "". A silent one may
+// be about to return, so it counts until an operator has retired it.
+func (d *draft) awaitedKeeper(s fleet.Span) string {
+	if !d.lostPromotion(s) && !d.belowMark(s) {
+		return ""
+	}
+	for _, kept := range s.KeptJobCopies(d.lostPromotion(s)) {
+		if c, _ := d.Map.Cell(kept.Cell); !c.Retired && !d.account(s, c.Name).Enacted {
+			return c.Name
 		}
 	}
-	return nil
+	return ""
+}
+
+func errAwaitsKeeper(keeper, home string) error {
+	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s may have accepted jobs that %s has lost, and has yet to report them", keeper, home).
+		Advise("Wait for %s. To give those jobs up, stop its nodes, run `%s`, and then this again.", keeper, fleet.RetireCommand(keeper))
 }
 
 // rescuer returns the copy that can take over a span that is frozen for a rescue. Both cells have then enacted the freeze.

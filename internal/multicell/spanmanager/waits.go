@@ -103,10 +103,7 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 				"a silent cell has really stopped, run `cellstone cell adopt %[1]s --others-stopped`", s.Home.Cell)}, true
 	}
 	if kept := s.KeptJobCopies(closure.Incomplete); len(kept) > 0 && (closure.Incomplete || closure.BelowMark) {
-		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
-			"%s has gone back to older data, and may lack accepted jobs that %s still has; bring %[2]s back if it is down, "+
-				"and then run `cellstone cell adopt %[1]s`, which takes the jobs from the later copy; while %[2]s is down, that gives them up",
-			s.Home.Cell, kept[0].Cell)}, true
+		return waitForKeeper(m, s.Home.Cell, kept[0].Cell), true
 	}
 	if closure.Incomplete {
 		cause, lacks := "failover", "writes that the old home has"
@@ -160,6 +157,17 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 		"ranges of %s have restarted or are new, and wait for their standby in %s to confirm that they lack nothing; "+
 			"if %[2]s is lost, run %s, or if it will return and these disks were not restored, `cellstone cell adopt %[1]s --not-restored`",
 		home, follower, commandsToDoWithout(m, follower))}, true
+}
+
+// waitForKeeper is for a home that has gone back, and whose jobs may be in a retired copy.
+func waitForKeeper(m *fleet.Map, home, keeper string) fleet.Wait {
+	without := "to give them up, first run `" + fleet.RetireCommand(keeper) + "`"
+	if c, _ := m.Cell(keeper); c.Retired {
+		without = keeper + " is retired, so until it has reported again, that gives them up"
+	}
+	return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+		"%s has gone back to older data, and may lack accepted jobs that %s still has; bring %[2]s back if it is down, "+
+			"and then run `cellstone cell adopt %[1]s`, which takes the jobs from the later copy; %[3]s", home, keeper, without)}
 }
 
 func adviseAdoption(home string) string {

@@ -33,7 +33,7 @@ With --not-restored, it opens a cell that has only restarted, and that waits for
 standby that is down. That drops no write, and the standby is not failed over.
 
 Jobs go on from a later copy instead, if their old standby or old home has kept
-one, and is up. So bring such a cell back first.
+one. They stay closed until that cell has reported, or has been retired.
 
 If an adopted cell is lost before its spans have new standbys, "cell failover" with
 --accept-unknown-loss goes on from the old standbys' copies.
