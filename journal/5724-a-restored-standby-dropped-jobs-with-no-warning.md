@@ -19,4 +19,4 @@ On another seed the failover had been refused. That check did not record whose h
 **Cost.** After such a cut, a restart of the standby and the loss of its home, a failover needs `--accept-unknown-loss` even if nothing was restored.
 
 **Left.** A restore that loses only the last second before the home's loss is not noticed. Nor is one to a time when the directory heard neither cell. An independent test (probe-2) showed that one on real processes: 8 of 8 jobs went unnamed.
-The directory could doubt every standby that restarts after any silence. A power cut of both cells, from which only the standby returns, would then always need `--accept-unknown-loss`. That came too late to test.
+The directory could doubt every standby that restarts after any silence. A power cut of both cells, from which only the standby returns, would then always need `--accept-unknown-loss`. That came too late to test, so the case has a marked story.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -126,9 +127,20 @@ func (sc *scene) mustHaveJobOf(o *jobcheck.Order, count int) {
 // The directory has had no account of the standby's streams since before the disks that are put back.
 // See journal/5724-a-restored-standby-dropped-jobs-with-no-warning.md.
 func TestStoryAFailoverSaysThatJobsMayBeLostIfTheRestoredStandbyWasOutOfSight(t *testing.T) {
+	tellOfStandbyOutOfSight(t, func(sc *scene) []*site { return []*site{sc.standby} })
+}
+
+func TestStoryAFailoverSaysThatJobsMayBeLostIfBothCellsWereOutOfSight(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "probe-2", Symptom: `the failover says`}) {
+		return
+	}
+	tellOfStandbyOutOfSight(t, func(sc *scene) []*site { return []*site{sc.standby, sc.home} })
+}
+
+func tellOfStandbyOutOfSight(t *testing.T, cutOff func(*scene) []*site) {
 	tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
-		sc.routes.cut(sc.routes.bothWays(sc.standby, sc.directory))
+		sc.routes.cut(sc.routes.bothWays(sc.directory, cutOff(sc)...))
 		sc.wait(5 * time.Second)
 		sc.acceptJob(service) // So the disks have more than was last reported.
 		disks := sc.standby.backUp()
@@ -136,6 +148,7 @@ func TestStoryAFailoverSaysThatJobsMayBeLostIfTheRestoredStandbyWasOutOfSight(t 
 		sc.scaleJob(service, 1)
 		sc.home.each((*machine).cutPower)
 		sc.standby.restore(disks)
+		sc.routes.drop(sc.routes.all) // No report from before the restore arrives late.
 		sc.standby.calm()
 		sc.routes.heal()
 		sc.wait(10 * time.Second)
