@@ -15,6 +15,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/drill"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 	"github.com/cellstone/cellstone/internal/lab/mutants"
@@ -112,6 +113,22 @@ func TestARealOverloadIsNotTakenForAFailure(t *testing.T) {
 	report := pass(t, "overload", o)
 	if !slices.ContainsFunc(report.Traffic, func(row drill.Traffic) bool { return row.RefusedPerS > 0 }) {
 		t.Error("no write was refused, so the cell was never overloaded")
+	}
+}
+
+// A test of package admission always shows this bug, in a model. A fix must also hold here.
+func TestACellOfferedFiveTimesItsCapacityCompletesMostOfThatCapacity(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1893", Symptom: `the cell completed only`, ByChance: true, Soak: true}) {
+		return
+	}
+	o := drill.Options{Binary: fleettest.PlainBinary(t), Patience: fleettest.Patience, Only: []string{"five-times"}}
+	figures := pass(t, "overload", o).Figures
+	i := slices.IndexFunc(figures, func(f drill.Figure) bool { return f.Name == "five-times: % of its capacity that a cell completed" })
+	if i < 0 {
+		t.Fatalf("the drill did not say how much was completed: %v", figures)
+	}
+	if figures[i].Missed() {
+		t.Errorf("the cell completed only %.0f%% of its capacity, want %.0f%%", figures[i].Value, *figures[i].Target)
 	}
 }
 

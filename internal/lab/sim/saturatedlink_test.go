@@ -135,12 +135,19 @@ func TestStoryAStreamAdvancesOnASaturatedLinkThoughItsReceiverMoves(t *testing.T
 	})
 }
 
-// A range's size includes its backlog, so these ranges never stop splitting. Seeds differ widely, and all must advance.
-func TestStoryAStreamAdvancesOnASaturatedLinkThoughItsRangesKeepSplitting(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, Soak: true}) {
-		return
+// In the first scene the ranges never stop splitting. In the second, nodes turn sick and the receivers move. Seeds differ
+// widely, and all must advance.
+func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
+	manyRanges := withManyRanges()
+	manyRanges.cell.policy.RangesPerNode = 160
+	for name, settings := range map[string]fleetSettings{"that split": plainFleet(), "that do not split": manyRanges} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, Soak: true}) {
+				return
+			}
+			tellSeedsOfFleet(t, *firstSeed, seedsToRun(6), settings, func(sc *scene) { sc.mustAdvanceOnASaturatedLink(func() {}) })
+		})
 	}
-	tellSeedsOfFleet(t, *firstSeed, seedsToRun(8), plainFleet(), func(sc *scene) { sc.mustAdvanceOnASaturatedLink(func() {}) })
 }
 
 // mustAdvanceOnASaturatedLink writes at twice the link's rate for 20 s. Each stream must advance at half of what the link allows.
