@@ -3,6 +3,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,13 +28,18 @@ func TestTasksOutliveARestartOfMostStorageNodes(t *testing.T) {
 	before := sh.ok("job", "wait", "web").list("tasks")
 	stores := sh.storageNodesOf(home)
 	sh.ok("dev", "kill", stores[0], stores[1])
+	killed := time.Now()
 	sh.ok("dev", "restart", stores[0], stores[1])
-	restarted := time.Now()
 
 	sh.eventually("the job is scaled", func() bool { return sh.run("job", "scale", "web", "3").exit == 0 })
+	// On a slow machine the wait can be over before this looks. The stories of cold jobs always see the reason.
 	reason, _ := sh.ok("job", "status", "web").object()["reason"].(string)
-	if !strings.Contains(reason, home+" has restarted") && time.Since(restarted) < job.LeaseTerm {
+	if !strings.Contains(reason, home+" has restarted") && time.Since(killed) < job.LeaseTerm {
 		t.Errorf("the new task does not say that it waits: %q", reason)
+	}
+	sh.awaitJob("web", object{"counts": object{"running": 3.0}})
+	if waited := time.Since(killed); waited < job.LeaseTerm {
+		t.Errorf("the new task ran %v after the restart, when an earlier lease could still have been running", waited)
 	}
 	after := sh.ok("job", "wait", "web").list("tasks")
 	for i, task := range before {
@@ -73,24 +79,31 @@ func TestTheStatesOfJobsWhileACellIsDown(t *testing.T) {
 		sh.ok("job", "stop", running)
 		return false
 	})
-	time.Sleep(2 * time.Second) // The other cells hear that the first job has ended.
 	sh.ok("dev", "kill", "--machine", down)
 
-	want := map[any]object{
-		stopped: {"state": "stopped", "home": down, "counts": object{"stopped": 6.0, "queued": 0.0, "unknown": 0.0}},
-		running: {"state": "running", "counts": object{"running": 2.0, "queued": 0.0, "unknown": 1.0}},
+	lists := func(list reply, want object) bool {
+		return slices.ContainsFunc(list.list("jobs"), func(listed object) bool { return contains(listed, want) })
 	}
 	list := sh.ok("job", "list").has(`{"silent": [%q]}`, down)
-	for _, listed := range list.list("jobs") {
-		if name := listed["name"]; want[name] != nil && contains(listed, want[name]) {
-			delete(want, name)
-		}
-	}
-	if len(want) > 0 {
+	if want := (object{"name": running, "state": "running", "counts": object{"running": 2.0, "queued": 0.0, "unknown": 1.0}}); !lists(list, want) {
 		t.Errorf("the list lacks %v: %s", want, list.stdout)
 	}
 	status := sh.text("job", "status", running).stdout
 	if !strings.Contains(status, "2 running, 1 unknown") || !strings.Contains(status, down+" has it, and does not answer") {
 		t.Errorf("the status is:\n%s", status)
 	}
+
+	// Nothing shows whether the home has told the other cells that its job has ended. If it died first, it gets another turn.
+	ended := object{"name": stopped, "state": "stopped", "home": down, "counts": object{"stopped": 6.0, "queued": 0.0, "unknown": 0.0}}
+	sh.eventually("the list has the job that ended", func() bool {
+		if lists(list, ended) {
+			return true
+		}
+		t.Logf("the list lacks %v: %s", ended, list.stdout)
+		sh.ok("dev", "restart", down)
+		sh.eventually("the home answers again", func() bool { return sh.run("job", "status", stopped).exit == 0 })
+		sh.ok("dev", "kill", "--machine", down)
+		list = sh.ok("job", "list").has(`{"silent": [%q]}`, down)
+		return false
+	})
 }

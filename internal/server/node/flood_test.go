@@ -95,21 +95,31 @@ func TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNodeWithLeastMemory(t)
-			before := runtime.NumGoroutine()
+			before, began := runtime.NumGoroutine(), time.Now()
 			for range connections {
 				for range n.flood(t, h2EndHeaders|h2EndStream, fields...) {
 				}
 			}
-			// The wait is for the connections that were closed, and is shorter than any deadline for a reply.
-			for began := time.Now(); runtime.NumGoroutine()-before > most; time.Sleep(10 * time.Millisecond) {
-				if time.Since(began) > 15*time.Second {
+			// The wait is for the connections that were closed. It is counted in looks, which a starved process makes rarer.
+			for looks := 0; runtime.NumGoroutine()-before > most; time.Sleep(10 * time.Millisecond) {
+				if looks++; looks > 1200 {
 					t.Fatalf("%d requests hold %d goroutines", connections*floodRequests, runtime.NumGoroutine()-before)
 				}
 			}
 			if _, status := n.hold(t, "/livez", ""); !strings.Contains(status, "200") {
 				t.Errorf("another caller got %q", status)
 			}
+			skipIfFloodHasTimedOut(t, began)
 		})
+	}
+}
+
+// skipIfFloodHasTimedOut keeps a test from passing if the node's deadlines for requests and replies may have ended its
+// flood, and not the node's limits.
+func skipIfFloodHasTimedOut(t *testing.T, began time.Time) {
+	const shortestDeadline = 30 * time.Second
+	if took := time.Since(began); took >= shortestDeadline {
+		t.Skipf("the machine is too slow for this scene: it took %v", took)
 	}
 }
 
