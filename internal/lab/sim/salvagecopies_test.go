@@ -185,6 +185,28 @@ func TestStoryASalvageListsWhatAReplacedStandbysLaterDisksHave(t *testing.T) {
 	})
 }
 
+// The old home goes back to when it was the standby, so it has the write in no backlog.
+// See journal/5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md.
+func TestStoryASalvageListsTheRowsOfAnOldHomeThatWasRestoredToBeingTheStandby(t *testing.T) {
+	tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, first, second *site) {
+		l.victim = first
+		loseWrite := first.prepareRestore()
+		l.placeAndWait("lost")
+		backToStandby := second.prepareRestore()
+		l.drain(first)
+		l.wait(5 * time.Second)
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		l.failOverAtAnyLoss(second)
+		backToStandby()
+		loseWrite()
+		l.routes.mend(away)
+		l.wait(15 * time.Second)
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: first.name})
+		list := l.salvageOf(second)
+		l.must(slices.Contains(list.written, "lost"), "the salvage lists %+v", list)
+	})
+}
+
 // dropDeletesByOverflow fails a home over after its backlog has lost some deletes, and 8 later writes.
 func (l *orderLog) dropDeletesByOverflow(home *site, names ...string) {
 	l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
@@ -264,5 +286,22 @@ func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenDeletedSince(t *testin
 		l.deleteAndWait(watchedOrder + "voucher")
 		deletes := l.salvageOf(home).possibleDeletes()
 		l.must(slices.Equal(deletes, []string{"voucher"}), "the salvage lists the deletes %v", deletes)
+	})
+}
+
+func TestStoryASalvageListsADroppedWriteThatExpiredBeforeAnOverflow(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "ledger-2", Symptom: `the salvage leaves out the expired write`}) {
+		return
+	}
+	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
+		l.wait(5 * time.Second)
+		l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: time.Second})
+		l.wait(15 * time.Second)
+		l.dropDeletesByOverflow(home)
+		l.placeAndWait("new")
+		list := l.salvageOf(home)
+		l.must(slices.Contains(list.written, "hold"), "the salvage leaves out the expired write: %+v", list)
 	})
 }

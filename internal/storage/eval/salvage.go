@@ -66,7 +66,8 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if misdirected {
 		cut = span.Backlog.Start
 	}
-	if s.Stray {
+	// Whatever the map says of it, a range that is on disks from when it had no follower, or was one, has no backlog.
+	if s.Stray || s.Whole && !span.Backlog.followed() {
 		floor = e.batch.Meta.Clock
 	}
 	size := salvagePage
