@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // In these stories a standby's cell is drained, and something goes wrong with the copy that is to replace it.
@@ -86,5 +89,33 @@ func TestStoryAHomeServesThoughTheDirectoryAndItsNomineeGoTogether(t *testing.T)
 		sc.isolate(sc.third)
 		sc.wait(pastEveryLease)
 		sc.serve(sc.write())
+	})
+}
+
+// The loss is first found in another span of the nominee's stream, which breaks it.
+// See journal/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
+func TestStoryANomineeKeepsTheWritesThatOnlyItHasWhenItsHomeGoesBack(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("kept")
+		goBack := home.prepareRestore()
+		away := l.routes.cut(l.routes.bothWays(home, standby))
+		l.mustRun(l.watched().Home, "lost", kv.Op{Kind: kv.Put, Value: []byte("1")})
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+		var nominee *fleet.Follower
+		l.must(l.until(fleetPatience, func() bool {
+			s, _ := l.directory.stored.Span(l.watched().ID)
+			nominee = s.Incoming
+			return nominee != nil && nominee.Candidacy == fleet.Nominee
+		}), "the span has no nominee")
+		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Follower == nominee.Table }
+		goBack()
+		l.wait(5 * time.Second)
+		l.routes.detained = nil
+		l.routes.mend(away)
+		l.wait(10 * time.Second)
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		list := l.salvageOf(l.site(nominee.Cell))
+		l.must(slices.Contains(list.written, "lost"), "the salvage lists %+v", list)
 	})
 }

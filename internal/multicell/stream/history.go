@@ -229,7 +229,20 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, p *eval.Pull, answ
 		}
 	}
 	r.noteLoss(found)
+	if found.Kind == homeWentBack && r.broken {
+		r.doubtIncomingCopies()
+	}
 	return false
+}
+
+// doubtIncomingCopies counts every incoming copy as ahead of a home that has gone back anywhere. The stream is broken, so they
+// are all given up before they can be compared. See journal/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
+func (r *receiver) doubtIncomingCopies() {
+	for _, m := range slices.Clone(r.members) {
+		if !m.Standby && m.joined() {
+			r.noteLoss(loss{Bounds: m.Bounds, Epoch: m.Epoch, Kind: homeWentBack})
+		}
+	}
 }
 
 // comparedSince reports whether every range of the member's home has been compared since a moment.
