@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -127,6 +128,31 @@ func TestStoryJobsDoNotMoveToAStandbyThatHasGoneBackToBeforeItsBackfill(t *testi
 		sc.wait(15 * time.Second)
 		sc.must(sc.jobShard(kept).Home.Cell == rescuer.name, "the jobs have moved to an empty copy")
 		sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: rescuer.name})
+		sc.mustHaveJob(kept)
+	})
+}
+
+// The home has stored that it is behind, and its standby then goes back further, which it cannot know.
+// See journal/5746-jobs-moved-to-an-older-standby.md.
+func TestStoryJobsDoNotMoveToAStandbyThatHasGoneFurtherBack(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, kept *jobcheck.Order) {
+		kept.Spec.Count = 0
+		restoreStandby := sc.standby.prepareRestore()
+		sc.acceptJob(kept)
+		restoreHome := sc.home.prepareRestore()
+		sc.owners.command(sc.home, scheduler.MethodStop, adminapi.JobRequest{Name: kept.Spec.Name})
+		sc.wait(2 * time.Second)
+		unheard := sc.routes.cut(sc.routes.bothWays(sc.directory, sc.home, sc.standby))
+		restoreHome()
+		sc.wait(10 * time.Second)
+		apart := sc.routes.cut(sc.routes.bothWays(sc.home, sc.standby))
+		restoreStandby()
+		sc.routes.mend(unheard)
+		sc.wait(10 * time.Second)
+		sc.routes.mend(apart)
+		sc.wait(10 * time.Second)
+		sc.must(sc.jobShard(kept).Home.Cell == sc.home.name, "the jobs have moved to an older copy")
+		sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.home.name})
 		sc.mustHaveJob(kept)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -27,7 +28,8 @@ func (d *draft) needsRescue(s fleet.Span) bool {
 // standbyIsIntact reports whether a span's standby is reporting, and knows of no loss of its own.
 func (d *draft) standbyIsIntact(s fleet.Span) bool {
 	standby := d.standing(s, *s.Standby)
-	return standby.Span == s.ID && !d.standbyWentBack(s)
+	unchecked := d.Notes[s.ID].HomeChange != 0 && !d.account(s, s.Standby.Cell).Enacted
+	return standby.Span == s.ID && !d.standbyWentBack(s) && !unchecked
 }
 
 // laterCopy returns the retired copy with the latest confirmed change to a span's jobs, if that is later than any in the home.
@@ -41,6 +43,17 @@ func (d *draft) laterCopy(s fleet.Span) (later fleet.Copy, found bool) {
 		}
 	}
 	return later, found
+}
+
+// lastChange dates the last change to jobs in a copy, as its cell has reported it for the span's present record.
+func (d *draft) lastChange(s fleet.Span, c fleet.Copy) kv.Version {
+	return max(d.account(s, c.Cell).LastWrites[c.Table], 1) // A range that has never been written has that much.
+}
+
+// standbyIsOlder reports whether a span's standby still lacks the change for which a rescue was called off.
+// See journal/5746-jobs-moved-to-an-older-standby.md.
+func (d *draft) standbyIsOlder(s fleet.Span) bool {
+	return d.account(s, s.Standby.Cell).Enacted && d.lastChange(s, s.Standby.Copy) < min(d.Notes[s.ID].HomeChange, d.lastChange(s, s.Home))
 }
 
 // awaitedKeeper returns a cell that may keep jobs which a span's home has lost, and has yet to say so, or "". A silent one may
@@ -83,6 +96,9 @@ func (d *draft) beginRescue(s fleet.Span) {
 // finishRescue makes the rescuer the home. The span is then backfilled like any other that has no standby.
 func (d *draft) finishRescue(s fleet.Span) {
 	switch home, ready := d.rescuer(s); {
+	case ready && s.Standby != nil && d.lastChange(s, home) < d.lastChange(s, s.Home):
+		d.amend(s, func(n *note) { n.HomeChange = d.lastChange(s, s.Home) })
+		d.resume(s, "move called off, because its standby has gone further back")
 	case ready:
 		d.Notes[s.ID] = note{Origin: d.originAfter(s, home.Cell), Began: d.reading(), Rescue: d.Notes[s.ID].Rescue}
 		s.Epoch++
