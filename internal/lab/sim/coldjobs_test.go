@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -224,5 +225,26 @@ func TestStoryRequestsDoNotPileUpInTheMetadataRangeWhileTheDirectoryIsDown(t *te
 		sc.expect("the metadata range was read", func() bool { return rows.Code == kv.OK })
 		sc.must(len(rows.Items) == 1, "the scheduler keeps %d rows in the metadata range", len(rows.Items))
 		sc.routes.mend(away)
+	})
+}
+
+// Only the third cell knows that it runs the tasks, and the home cannot reach it.
+func TestStoryAHomeRestoredWithItsStandbyRunsNoTaskThatASilentCellHas(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "records-19", Symptom: `two instances`}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.holdMarksBack()
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		goBack, standbyGoesBack := sc.home.prepareRestore(), sc.standby.prepareRestore()
+		for _, m := range sc.standby.machines[3:] { // So all go to the third cell.
+			m.cutPower()
+		}
+		sc.passTasksOn(j)
+		sc.routes.cut(sc.routes.bothWays(sc.third, sc.home))
+		goBack()
+		standbyGoesBack()
+		sc.wait(4 * job.LeaseWait)
 	})
 }

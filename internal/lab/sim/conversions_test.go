@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -73,5 +74,20 @@ func TestStoryExpiriesSurviveADrainOfACellWhoseClocksWereAhead(t *testing.T) {
 			late := run(kv.Op{Kind: kv.Get, Key: key}).Expires.Sub(expires)
 			l.must(late.Abs() <= largestUnconvertedLead, "%s expires %v late", key, late)
 		}
+	})
+}
+
+// The directory and the standby's cell have the right time throughout.
+func TestStoryAKeyOutlivesAJumpOfItsHomesClocks(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "records-27", Symptom: `the key has expired early`}) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 90 * time.Second})
+		home.each(func(m *machine) { m.stepClock(2 * time.Minute) })
+		l.wait(15 * time.Second)
+		home.each(func(m *machine) { m.stepClock(0) })
+		l.must(l.rows(l.watched(), l.watched().Home)[watchedOrder+"hold"] != "", "the key has expired early")
 	})
 }
