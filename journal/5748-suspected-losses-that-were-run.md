@@ -21,7 +21,7 @@ A node cannot tell that from a leader's crash, and to save a checkpoint after ea
 | --- | --- | --- |
 | Keys expire early if most clocks jump | Three real nodes, a ttl of 1 h, and clocks put 2 h ahead. A story in a fleet. | The key outlived one wrong clock, and not two. Marked as records-27, by `TestStoryAKeyOutlivesAJumpOfItsHomesClocks`. Other cells could veto a jump, but a cell must serve without them. No fix was built. |
 | A task runs twice after both copies of its shard are restored beside a silent cell | A story | Shown. Marked as records-19, by `TestStoryAHomeRestoredWithItsStandbyRunsNoTaskThatASilentCellHas`. The shard sees just what it would after a power cut beside a dead cell, where P13 has it start tasks ([3110](3110-a-job-shard-waits-after-a-cold-start.md)). |
-| A majority that a trust gave up acknowledges writes | RESULT17 |
-| A Redis counter is applied twice after a lost connection | RESULT16 |
-| A task was `succeeded` with no report | RESULT32 |
+| A majority that a trust gave up acknowledges writes | The two tests of [935](935-a-majority-that-was-given-up-serves-again.md), on real processes | Both pass: in a fleet it acknowledges nothing, and it stops once it meets a trusted node. A majority that reaches nobody, in a lone cell or for a span with no standby, was not run. 935 shows why no rule can stop it. |
+| A Redis counter is applied twice after a lost connection | Real nodes. A command was sent, its connection closed unread, and the command sent again. | `INCR` counted twice, and `CELLSTONE.TAKE` once, as `docs/redis.md` says. The two `INCR`s are byte for byte those of a client that means both, so no server can fix it. |
+| A task was `succeeded` with no report | `TestATaskThatIsKilledNeverSucceeds`, seven times on busy cores | It passed. The cause is [still unknown](573-a-success-that-nobody-saw.md). |
 | A put on a narrow link was refused as `no_lease` | Nothing | There is no record of that run. |
