@@ -148,7 +148,9 @@ func tellOfStandbyOutOfSight(t *testing.T, cutOff func(*scene) []*site) {
 		sc.scaleJob(service, 1)
 		sc.home.each((*machine).cutPower)
 		sc.standby.restore(disks)
-		sc.routes.drop(sc.routes.all) // No report from before the restore arrives late.
+		if slices.Contains(cutOff(sc), sc.home) {
+			sc.routes.drop(sc.routes.all) // A late report from the home would bring the directory up to date.
+		}
 		sc.standby.calm()
 		sc.routes.heal()
 		sc.wait(10 * time.Second)
