@@ -28,3 +28,16 @@ The same load ran for 40 s on one cell, after the rows had gained a bit and the 
 The stall was longer in all three runs. We have not looked for the cause.
 
 `cellstone drill failover --nodes 3 --rounds 5 --only kill --light-record` ran three times each at d49a0199 and 155ceeb7. Every median was under 25 ms. The worst stalls were 199 ms and twice under 25 before, and under 25, 116 and 254 ms after.
+
+Redis `INCR`s beside `GET`s on one tag ran at 13,000 to 24,400 a second at 155ceeb7, and at 7,700 to 25,000 at 4013f4c7. The host was too noisy to tell them apart.
+
+## At the end
+
+8ccf7e51 and ceb1c7d0 took turns, with that load for 40 s and then that drill, three times. [The manual](../docs/performance.md#beside-the-last-release) has each run.
+
+- The median of writes per core-second went from 12,131 to 12,898. We did no work on speed, and do not claim a gain.
+- The longer stall with no fault did not come back: 20 and 22 ms against 22 and 21, in the two runs in which the host had cores to spare. Those runs include [the change to the event loop](5804-a-stalled-leader-showed-an-expired-key.md).
+- The worst stall at a kill was 221 ms before and 67 ms now, but an earlier run of the newer code had 254 ms. Five kills in a run cannot show a change in so rare an event.
+- The worst stall at a node's return may have risen: 59, under 25 and 177 ms before, and 239, 157 and 47 ms now. We have not looked into it.
+
+The fixes after ceb1c7d0 are not on the path of a write.

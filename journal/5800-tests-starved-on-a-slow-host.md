@@ -5,7 +5,7 @@
 ## How it showed
 
 From about the fifth minute, the simulations, which run at idle priority, got no time at all for a quarter of an hour. The load average was over 140. A drill's own process was up to 330 s late.
-No record broke a promise of safety. [Journal 5700](README.md) and those after it have the seven tests.
+No record broke a promise of safety. [Journal 5700](5700-a-load-that-kept-its-machine-starved.md), 5701 and 5702 have the seven tests.
 
 ## Cause
 
