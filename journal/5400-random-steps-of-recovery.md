@@ -18,10 +18,11 @@ Our first check of a failover was wrong. It took the possible loss for an age, b
 | 8ccf7e51 | About 270 | 12: five lost jobs, three lost writes, two lost deletes, an old answer and a storm of messages |
 | d49a0199, without jobs | 352 | Two old answers, which [the marks](5300-a-restored-home-with-no-follower-to-ask.md) are for; [restores-3](5401-a-cut-off-outlived-the-disks-that-it-described.md) twice; and [hasty-1](5402-a-restored-old-home-listed-no-deletes.md) |
 | With those fixes | 200 | A second form of hasty-1, and hasty-2 |
+| 4013f4c7 | 2,000 | Eight: see [5806](5806-two-thousand-random-recoveries.md) |
 
 ## What is left
 
 - hasty-2 was fixed later.
 - The runs add no nodes to a cell, and have only cells of three nodes. Nobody vouches for a cell or gives one up.
-- They have yet to pass 2,000 seeds. One takes about 10 s of a core.
+- One seed takes about 15 s of a core.
 - They make the calls of `cell salvage` themselves, because the admin server runs on real time.
