@@ -160,6 +160,18 @@ func TestAWriteAfterOneBeyondTheCutIsBeyondItWhateverTheClocks(t *testing.T) {
 	}
 }
 
+// A pull in the middle of a batch raises the range's clock only as the next batch begins.
+func TestAWriteComesAfterWhatItsClientHasSeenThoughAPullSharesItsBatch(t *testing.T) {
+	r, seen := newHome(t, standbyCopy), start.Add(time.Second)
+	pull := eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, Limit: 1 << 20, AtLeast: seen}
+	write := command(put("b", "1"))
+	write.Seen, write.SeenSignature = seen, clockKey("ours").Sign(seen)
+	results := r.batch(command(put("a", "1")), eval.Control{Pull: &pull}.Command(wholeCopy, nil), write)
+	if version := results[2].Items[0].Version; version <= seen {
+		t.Errorf("the write has the version %v, and its client had seen %v", version, seen)
+	}
+}
+
 func TestARangeMovesUpOnlyToAClockThatItsCellHasSigned(t *testing.T) {
 	r := newRig(t)
 	defer r.close()
