@@ -40,4 +40,4 @@ Redis `INCR`s beside `GET`s on one tag ran at 13,000 to 24,400 a second at 155ce
 - The worst stall at a kill was 221 ms before and 67 ms now, but an earlier run of the newer code had 254 ms. Five kills in a run cannot show a change in so rare an event.
 - The worst stall at a node's return may have risen: 59, under 25 and 177 ms before, and 239, 157 and 47 ms now. We have not looked into it.
 
-The fixes after ceb1c7d0 are not on the path of a write.
+Of the fixes after ceb1c7d0, only [5808](5808-a-pull-hid-a-clock-from-a-write.md) is on the path of a write.

@@ -29,8 +29,13 @@ The runner packed the tests by their recorded costs, whatever the machine gave. 
 ## Fix
 
 The runner reads the kernel's counters every second, and keeps about 20 s of them (`pace.go`). The share for tests with real clocks is multiplied by the part of the machine's time that was not stolen,
-and by what was reserved over what was used at normal priority. The second factor notices slow cores, stale costs and other work on the machine. The product of the two is at least a half, which bounds the run's length.
+and by what was reserved over what was used at normal priority. The second factor notices slow cores, stale costs and other work on the machine. The product of the two is at least 0.65, which bounds the run's length.
 The simulations are niced, so that the kernel counts their time apart. The costs were recorded again, and the share went from 60% to 55%. No test's limit, load or seed changed.
 
-`TestThePaceFollowsWhatTheMachineGives` and `TestASlowMachineStartsFewerFleets` feed it readings. Real steal time cannot be made to order, so that case was not run.
+`TestThePaceFollowsWhatTheMachineGives` and `TestASlowMachineStartsFewerFleets` feed it readings.
 Fleets that are already running when the host slows down get no help, except that no more start beside them.
+
+## A wrong guess
+
+The floor was first a half. In the next run the host stole 20 to 36% of the time, so the pace sat on that floor. Only one or two large drills fitted at once, and after 11 minutes the run was heading for about 75, so we stopped it.
+Played on the recorded costs, the queue takes 29 minutes at full pace, 40 at 0.7, 43 at 0.65, 51 at 0.6 and 58 at a half.

@@ -6,7 +6,7 @@ Each was made by a model that had written none of the code, on real processes an
 
 | Part | What ran | Found |
 | --- | --- | --- |
-| The core, with a record checked against the promises | 687,000 calls with 28 promotions and 35 drains under a new checker, and 786,000 under the earlier one | No lost write. ledger-1 and 2. |
+| The core, with a record checked against the promises | 687,000 calls with 28 promotions and 35 drains under a new checker, and 786,000 under the earlier one | No lost write. ledger-1 and 2, and by reading, [5808](5808-a-pull-hid-a-clock-from-a-write.md). |
 | The clients and jobs, with TLS | 131,000 operations on counters through five interfaces, and 168 leases of tasks, with 7 failovers and 7 drains | No lost or doubled write. relay-1 to 5. |
 | Upgrades, recovery and backups | 21 upgrades from 8ccf7e51, each followed by restores, trusts or salvages; 5 backups; 2 interrupted restores. The README's first command balanced its books in a fresh clone. | porter-1 |
 
@@ -24,7 +24,6 @@ Two tests of `cmd/cellstone` now run their large fleets without the race detecto
 
 ## Leads
 
-- `eval.close` can raise `paced` above `Meta.Clock`, so a write in a batch with a sweep might ignore `Seen`. This was only read.
 - A cell that restarts while it is starved may run on a cell time that is up to 2 s early.
 - A second `token revoke --job` may have no effect at a node that missed the first. One at a node whose disk hangs may never spread.
 - 256 tasks with Redis connections may shut other tasks out of a node's gateway.

@@ -722,3 +722,38 @@ These entries are about the tests and the costs.
 | [5612](5612-a-resting-stream-was-taken-for-a-dead-cell.md) | A resting stream was taken for a dead cell |
 | [5613](5613-an-old-row-refused-every-restore.md) | An old row refused every restore |
 | [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md) | Independent tests of 155ceeb7 and of the next fixes |
+| [5700](5700-a-load-that-kept-its-machine-starved.md) | A load that kept its machine starved |
+| [5701](5701-a-long-redis-pipeline-was-cut-off.md) | A Redis pipeline that took over a minute to write was cut off |
+| [5702](5702-fleets-that-filled-their-cores-with-no-load.md) | Fleets that filled their cores with no load |
+| [5720](5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md) | An adoption dropped jobs that a retired copy had |
+| [5721](5721-an-update-counted-on-a-node-that-had-not-reported.md) | An update counted on a node that had not reported |
+| [5722](5722-a-task-that-was-fetching-got-a-revoked-token.md) | A task that was fetching its files got a revoked token |
+| [5723](5723-a-restarted-service-ran-in-one-cell.md) | A service that was stopped and run again ran in one cell |
+| [5724](5724-a-restored-standby-dropped-jobs-with-no-warning.md) | A failover to a restored standby dropped jobs with no warning |
+| [5725](5725-a-second-attempt-at-grants-2.md) | A second attempt at grants-2 |
+| [5726](5726-longer-waits-do-not-reach-a-very-slow-cell-in-time.md) | Longer waits do not reach a very slow cell in time |
+| [5740](5740-a-forgotten-cell-returned-too-early.md) | A forgotten cell that returned too early erased the last copy |
+| [5741](5741-new-keys-stay-new-after-a-move.md) | New keys were called maybe deleted after a move |
+| [5742](5742-a-replaced-standby-came-back-with-later-disks.md) | A replaced standby came back with its later disks, and its deletes were not listed |
+| [5743](5743-jobs-moved-to-an-empty-standby.md) | Jobs moved to an empty standby |
+| [5744](5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md) | An old home that was restored to being a standby listed nothing |
+| [5745](5745-an-incoming-copy-was-dropped-before-its-comparison.md) | An incoming copy was dropped before its comparison |
+| [5746](5746-jobs-moved-to-an-older-standby.md) | Jobs moved to a standby that had gone further back |
+| [5747](5747-tombstones-in-the-new-home.md) | Tombstones in the new home, and other writes that an overflow leaves no trace of |
+| [5748](5748-suspected-losses-that-were-run.md) | Suspected losses that were run at last |
+| [5760](5760-marks-that-could-never-fail.md) | Six marks could never fail |
+| [5761](5761-a-review-of-the-tests-that-were-eased.md) | A review of the tests that were eased after they failed |
+| [5762](5762-stories-that-now-set-their-scenes.md) | Five stories that passed by their seed |
+| [5763](5763-checks-that-rested-on-real-time.md) | Checks that rested on real time |
+| [5780](5780-measurements-that-newer-ones-replaced.md) | Measurements that newer ones replaced |
+| [5781](5781-the-record-of-stores-set-aside-was-not-synced.md) | The record of the stores that were set aside was not synced |
+| [5782](5782-small-faults-of-the-command-line.md) | Small faults of the command line, and the leads that were left |
+| [5800](5800-tests-starved-on-a-slow-host.md) | Tests starved on a slow host |
+| [5801](5801-a-revoked-token-held-up-another.md) | A revoked token held up another token's Redis commands |
+| [5802](5802-tokens-never-crossed-a-slow-link.md) | New tokens and revocations never crossed a very slow link |
+| [5803](5803-one-machine-lost-its-route-to-a-cell.md) | Tasks lost a cell's keys when their scheduler's machine lost its route to it |
+| [5804](5804-a-stalled-leader-showed-an-expired-key.md) | A stalled leader showed a key that had expired |
+| [5805](5805-a-client-kept-routes-from-before-an-adoption.md) | A client kept its routes from before an adoption |
+| [5806](5806-two-thousand-random-recoveries.md) | Two thousand random recoveries |
+| [5807](5807-independent-tests-of-4013f4c7-and-the-last-fixes.md) | Independent tests of 4013f4c7 and of the last fixes |
+| [5808](5808-a-pull-hid-a-clock-from-a-write.md) | A pull hid a client's clock from its write |

@@ -33,7 +33,7 @@ func TestThePaceFollowsWhatTheMachineGives(t *testing.T) {
 		"faster than recorded":   {coreUse{normal: 8, idle: 24}, 1},
 		"a quarter is stolen":    {coreUse{normal: 16, nice: 8, stolen: 8}, 0.75},
 		"slow or shared cores":   {coreUse{normal: 20, nice: 12}, 0.8},
-		"both":                   {coreUse{normal: 20, nice: 4, stolen: 8}, 0.6},
+		"both":                   {coreUse{normal: 20, nice: 8, stolen: 4}, 0.7},
 		"nearly all is withheld": {coreUse{normal: 2, stolen: 30}, leastSpeed},
 	} {
 		var p pace
@@ -62,7 +62,7 @@ func TestASlowMachineStartsFewerFleets(t *testing.T) {
 		}
 		return count
 	}
-	if quiet, slow := started(coreUse{normal: 16, nice: 16}), started(coreUse{normal: 16, stolen: 16}); slow != quiet/2 || slow == 0 {
-		t.Errorf("%d jobs start on a quiet machine, and %d if half of its time is stolen", quiet, slow)
+	if quiet, slow := started(coreUse{normal: 16, nice: 16}), started(coreUse{normal: 16, nice: 8, stolen: 8}); slow != quiet*3/4 || slow == 0 {
+		t.Errorf("%d jobs start on a quiet machine, and %d if a quarter of its time is stolen", quiet, slow)
 	}
 }

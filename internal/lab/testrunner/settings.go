@@ -14,9 +14,9 @@ const (
 	realTimeShare = 0.55
 
 	// That share shrinks with the machine's pace, which is measured over about paceMemory. It never falls below leastSpeed
-	// times itself, so that a run takes at most about twice as long for it. journal/5800 has the reasons.
+	// times itself, so that a run takes at most about half as long again for it. journal/5800 has the reasons.
 	paceMemory = 20 * time.Second
-	leastSpeed = 0.5
+	leastSpeed = 0.65
 
 	// leastFleetCores is reserved for each long test with real processes, however little it uses. It limits how many
 	// fleets share the disk: 12 on 32 cores.
