@@ -93,11 +93,11 @@ func (v *view) landRequests(f *adminapi.Forecast, lost []string) {
 			continue
 		}
 		all += v.rates[s.ID]
-		if heir := s.Heir().Cell; heir == "" || slices.Contains(lost, heir) {
+		if next := s.NextHome().Cell; next == "" || slices.Contains(lost, next) {
 			f.Stranded++
 		} else {
-			adopts[heir] += v.rates[s.ID]
-			spans[heir]++
+			adopts[next] += v.rates[s.ID]
+			spans[next]++
 		}
 	}
 	f.RequestsPerS = int(all)

@@ -38,11 +38,11 @@ func dismissedFrom(cellName string, s fleet.Span) bool {
 }
 
 // fallsBack reports whether a span's heir is a fallback.
-func fallsBack(s fleet.Span) bool { return s.Standby == nil && s.Heir() != fleet.Copy{} }
+func fallsBack(s fleet.Span) bool { return s.Standby == nil && s.NextHome() != fleet.Copy{} }
 
 // fallbackObstacle returns the reason that a span's fallback cannot be promoted on some terms, or nil.
 func (d *draft) fallbackObstacle(s fleet.Span, t terms, sightings map[string]sighting) *adminapi.Error {
-	home, kept := s.Home.Cell, s.Heir().Cell
+	home, kept := s.Home.Cell, s.NextHome().Cell
 	refuse := func(code, reason string) *adminapi.Error {
 		return adminapi.Errorf(adminapi.Refused, code, "span %d of table %s has no standby, but only an older copy in %s, %s", s.ID, s.Table, kept, reason)
 	}
@@ -70,7 +70,7 @@ func (d *draft) stopsWithoutStandby(s fleet.Span, t terms) bool {
 // fallBack returns a span whose fallback has taken the place of its home. The old home may have kept no backlog, so it is
 // a stray, and its salvage reads its rows.
 func fallBack(s fleet.Span, id fleet.FailoverID) fleet.Span {
-	retired := fleet.RetiredCopy{Copy: s.Home, Epoch: s.Epoch, NewHome: fleet.Follower{Copy: s.Heir()}, Failover: id, Stray: true}
+	retired := fleet.RetiredCopy{Copy: s.Home, Epoch: s.Epoch, NewHome: fleet.Follower{Copy: s.NextHome()}, Failover: id, Stray: true}
 	s.Home, s.RetiredCopies = retired.NewHome.Copy, append(besidesFallback(s), retired)
 	return s
 }
@@ -85,7 +85,7 @@ func describeFallbacks(spans []fleet.Span) (streams []adminapi.StreamStatus) {
 		i := slices.IndexFunc(streams, func(st adminapi.StreamStatus) bool { return carries(st, s) })
 		if i < 0 {
 			i = len(streams)
-			streams = append(streams, adminapi.StreamStatus{Home: s.Home.Cell, Standby: s.Heir().Cell, State: adminapi.StreamBroken})
+			streams = append(streams, adminapi.StreamStatus{Home: s.Home.Cell, Standby: s.NextHome().Cell, State: adminapi.StreamBroken})
 		}
 		if !s.System() {
 			streams[i].Spans++

@@ -53,8 +53,8 @@ func (l ledger) unconfirmed(s fleet.Span) string {
 	if s.Standby == nil && !l.accountedFor(s.Home.Cell) {
 		return s.Home.Cell
 	}
-	if fallsBack(s) && !l.accountedFor(s.Heir().Cell) {
-		return s.Heir().Cell
+	if fallsBack(s) && !l.accountedFor(s.NextHome().Cell) {
+		return s.NextHome().Cell
 	}
 	return ""
 }

@@ -1,7 +1,7 @@
 package fleet
 
-// Heir returns the copy that a failover would promote, or the zero Copy. It is the standby, or else the Fallback.
-func (s Span) Heir() Copy {
+// NextHome returns the copy that a failover would promote, or the zero Copy. It is the standby, or else the Fallback.
+func (s Span) NextHome() Copy {
 	if s.Standby != nil {
 		return s.Standby.Copy
 	}
