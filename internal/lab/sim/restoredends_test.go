@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -154,5 +155,31 @@ func TestStoryJobsDoNotMoveToAStandbyThatHasGoneFurtherBack(t *testing.T) {
 		sc.must(sc.jobShard(kept).Home.Cell == sc.home.name, "the jobs have moved to an older copy")
 		sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.home.name})
 		sc.mustHaveJob(kept)
+	})
+}
+
+// A new cell splits the spans of jobs. Each half inherits the date of the last change to either, and so a standby that is
+// backfilled afterward must not seem older for having only its own half.
+func TestStoryJobsMoveToAStandbyThatWasBackfilledAfterASplit(t *testing.T) {
+	settings := twoCellsWithJobs()
+	settings.newcomers = 1
+	tellOfFleetJobsWith(t, settings, func(sc *scene, _ *jobcheck.Order) {
+		var kept []*jobcheck.Order
+		for range 8 {
+			kept = append(kept, sc.owners.plainService(cell.PoolBatch, 0))
+			sc.acceptJob(kept[len(kept)-1])
+		}
+		sc.addCell()
+		sc.wait(30 * time.Second)
+		for _, home := range []*site{sc.home, sc.standby} {
+			goBack := home.prepareRestore()
+			home.each(restart) // Its schedulers write as they start.
+			sc.wait(10 * time.Second)
+			goBack()
+			sc.wait(20 * time.Second)
+			for _, job := range kept {
+				sc.mustHaveJob(job)
+			}
+		}
 	})
 }

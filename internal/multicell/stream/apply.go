@@ -201,6 +201,7 @@ func encodePart(shipments []*parsed, bounds keyspace.Bounds) (part []byte, rest 
 		s := shipments[0]
 		within := keyspace.Bounds{Table: bounds.Table, First: max(bounds.First, s.bounds.First), Last: min(bounds.Last, s.bounds.Last)}
 		share.Meta = eval.Meta{Clock: s.Meta.Clock, Time: s.Meta.Clock, Window: eval.Window{Forgotten: s.Meta.Window.Forgotten}}
+		share.Meta.Span.LastWrite = s.Meta.LastJobChange(bounds.Table)
 		share.Changes, share.Retries = share.Changes[:0], share.Retries[:0]
 		for _, c := range s.Changes {
 			if !c.Superseded && within.Contains(within.Table, c.Position) {

@@ -118,6 +118,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 // It keeps no rows for a backup. Only a home is given a backup's snapshot time, and a range loses that with its epoch.
 func (e *Evaluator) take(effects *Effects) {
 	e.observe(effects.Meta.Clock)
+	e.batch.Meta.Span.LastWrite = max(e.batch.Meta.Span.LastWrite, effects.Meta.LastJobChange(e.bounds.Table))
 	window := &e.batch.Meta.Window
 	window.Forgotten = max(window.Forgotten, effects.Meta.Window.Forgotten)
 	for _, c := range effects.Changes {

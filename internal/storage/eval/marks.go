@@ -5,6 +5,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // This file is a range's part in a fleet.Mark.
@@ -20,6 +22,15 @@ func (e *Evaluator) noteLastWrite(c *Change) {
 	if span.Role.Mode != Unassigned && !c.Swept && !unconfirmed {
 		span.LastWrite = max(span.LastWrite, c.Row.Version)
 	}
+}
+
+// LastJobChange returns the LastWrite that a home's shipment passes on to a copy of a table. The directory compares those of
+// two copies of jobs, and the rows alone would not give a backfilled copy what its home has inherited in a split.
+func (m *Meta) LastJobChange(table keyspace.TableID) kv.Version {
+	if !fleet.IsSystem(table) {
+		return 0
+	}
+	return m.Span.LastWrite
 }
 
 // beginMarking gives a range that has not been written the lowest mark. Only disks in folder format 7, which has no
