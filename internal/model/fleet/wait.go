@@ -30,10 +30,14 @@ func VouchCommand(cellName string) string {
 	return "cellstone cell vouch " + cellName + " --accept-loss"
 }
 
-// RetireCommand returns the command that ends every wait for a cell that has been failed over, and keeps its copies.
-// Without --partial, a span that the failover left behind would have it refused.
-func RetireCommand(cellName string) string {
-	return "cellstone cell failover " + cellName + " --stopped --max-loss 0 --partial"
+// RetireCommand returns the command that ends every wait for a cell that has stopped, and keeps its copies. Without
+// --partial, a span that a failover leaves behind would have it refused. A first failover may lose writes, and so needs a bound.
+func RetireCommand(c Cell) string {
+	loss := "0"
+	if c.Duty != Failed {
+		loss = "DURATION --accept-unknown-loss"
+	}
+	return "cellstone cell failover " + c.Name + " --stopped --max-loss " + loss + " --partial"
 }
 
 // Covers reports whether a range of the cell is among those that wait.

@@ -70,9 +70,10 @@ func (d *draft) awaitedKeeper(s fleet.Span) string {
 	return ""
 }
 
-func errAwaitsKeeper(keeper, home string) error {
+func (d *draft) errAwaitsKeeper(keeper, home string) error {
+	c, _ := d.Map.Cell(keeper)
 	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s may have accepted jobs that %s has lost, and has yet to report them", keeper, home).
-		Advise("Wait for %s. To give those jobs up, stop its nodes, run `%s`, and then this again.", keeper, fleet.RetireCommand(keeper))
+		Advise("Wait for %s. To give those jobs up, stop its nodes, run `%s`, and then this again.", keeper, fleet.RetireCommand(c))
 }
 
 // rescuer returns the copy that can take over a span that is frozen for a rescue. Both cells have then enacted the freeze.

@@ -114,7 +114,7 @@ func (d *draft) unconfirmedProblem(c fleet.Cell) (_ adminapi.Problem, waits bool
 		c.Name, what, fleet.VouchCommand(c.Name))
 	if c.Duty == fleet.Failed {
 		p.Message += fmt.Sprintf(", or so that no later restart waits either, `%s`, or if it is gone for good, `cellstone cell forget %s --accept-loss`",
-			fleet.RetireCommand(c.Name), c.Name)
+			fleet.RetireCommand(c), c.Name)
 	}
 	return p, true
 }

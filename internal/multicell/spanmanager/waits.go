@@ -84,7 +84,7 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 		}
 		advice = append(advice, fmt.Sprintf("if %s is lost, run `%s`", name, command))
 		if c, _ := m.Cell(name); c.Duty == fleet.Failed {
-			advice[len(advice)-1] += ", or for good, `" + fleet.RetireCommand(name) + "`"
+			advice[len(advice)-1] += ", or for good, `" + fleet.RetireCommand(c) + "`"
 		}
 	}
 	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
@@ -161,8 +161,9 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 
 // waitForKeeper is for a home that has gone back, and whose jobs may be in a retired copy.
 func waitForKeeper(m *fleet.Map, home, keeper string) fleet.Wait {
-	without := "to give them up, first run `" + fleet.RetireCommand(keeper) + "`"
-	if c, _ := m.Cell(keeper); c.Retired {
+	c, _ := m.Cell(keeper)
+	without := "to give them up, first run `" + fleet.RetireCommand(c) + "`"
+	if c.Retired {
 		without = keeper + " is retired, so until it has reported again, that gives them up"
 	}
 	return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(

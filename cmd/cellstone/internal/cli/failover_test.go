@@ -58,6 +58,17 @@ func TestAFailoverExitsZeroOnlyOnceItsSpansServe(t *testing.T) {
 	}
 }
 
+func TestARetirementDoesNotWaitForTheAdoptionThatMustFollowIt(t *testing.T) {
+	awaitsAdoption := func(adminapi.FailoverRequest) (adminapi.Failover, error) {
+		reply := promoted("west-1")
+		reply.Repeat, reply.Retired, reply.WentBack = true, true, []string{"west-1"}
+		return reply, nil
+	}
+	if exit, output := runFailover(t, awaitsAdoption, "--stopped"); exit != exitDone || !strings.Contains(output, `"went_back":["west-1"]`) {
+		t.Errorf("exit %d\n%s", exit, output)
+	}
+}
+
 func TestSpansThatAreLeftBehindUnaskedAreNoSuccess(t *testing.T) {
 	leavesOne := func(adminapi.FailoverRequest) (adminapi.Failover, error) {
 		reply := promoted()
