@@ -15,3 +15,5 @@ Both tests now report a skip if their whole scene took that long. Longer deadlin
 We first probed for that by cutting the home off. That passed, but added a fault to every run of a heavy test, so we dropped it.
 
 The two checks in the Redis listener's `deadline_test.go` had already been made unconditional.
+
+A review later found the new `TestTheStatesOfJobsWhileACellIsDown` looser: it would pass if the end of a job spread only after a restart. That change was undone.

@@ -16,11 +16,13 @@ Each was made by a model that had written none of the code, on real processes an
 | --- | --- |
 | Tokens, Redis, relays and the adoption of jobs | probe-1 and 2, which were gaps in two fixes |
 | Forgotten cells, salvages and the rescue of jobs | audit-1, an older bug that a fix had narrowed |
+| The fixes of those, and the event loop | last-1 to 3, which those fixes had caused. Their own fixes were checked with the tester's scripts, and by nobody else. |
 
-The syncs of the data folder, the wait of `node vouch`, the forecast and the trimming of tokens were only read.
+[5745](5745-an-incoming-copy-was-dropped-before-its-comparison.md), the syncs of the data folder, the wait of `node vouch`, the forecast and the trimming of tokens were only read.
 
 The changed tests were reviewed too. The first allowance for a starved drill was weaker in three ways, and was corrected. Two tests of known bugs had been dropped, and a story had lost its late reports; all three are back.
 Two tests of `cmd/cellstone` now run their large fleets without the race detector, which was judged acceptable.
+A new form of `TestTheStatesOfJobsWhileACellIsDown` was looser, so the old one is back, with its sleep of 2 s. The random recoveries excuse every job of a span that an adoption moves, as they did before, and so cannot catch a bad move.
 
 ## Leads
 

@@ -757,3 +757,5 @@ These entries are about the tests and the costs.
 | [5806](5806-two-thousand-random-recoveries.md) | Two thousand random recoveries |
 | [5807](5807-independent-tests-of-4013f4c7-and-the-last-fixes.md) | Independent tests of 4013f4c7 and of the last fixes |
 | [5808](5808-a-pull-hid-a-clock-from-a-write.md) | A pull hid a client's clock from its write |
+| [5809](5809-an-intact-standby-of-jobs-seemed-older.md) | An intact standby of jobs seemed older than its home |
+| [5810](5810-advice-that-did-not-end-the-wait-for-jobs.md) | Advice that did not end the wait for a kept copy of jobs |

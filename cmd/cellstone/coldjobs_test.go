@@ -3,7 +3,6 @@
 package main
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,31 +78,24 @@ func TestTheStatesOfJobsWhileACellIsDown(t *testing.T) {
 		sh.ok("job", "stop", running)
 		return false
 	})
+	time.Sleep(2 * time.Second) // The other cells hear that the first job has ended.
 	sh.ok("dev", "kill", "--machine", down)
 
-	lists := func(list reply, want object) bool {
-		return slices.ContainsFunc(list.list("jobs"), func(listed object) bool { return contains(listed, want) })
+	want := map[any]object{
+		stopped: {"state": "stopped", "home": down, "counts": object{"stopped": 6.0, "queued": 0.0, "unknown": 0.0}},
+		running: {"state": "running", "counts": object{"running": 2.0, "queued": 0.0, "unknown": 1.0}},
 	}
 	list := sh.ok("job", "list").has(`{"silent": [%q]}`, down)
-	if want := (object{"name": running, "state": "running", "counts": object{"running": 2.0, "queued": 0.0, "unknown": 1.0}}); !lists(list, want) {
+	for _, listed := range list.list("jobs") {
+		if name := listed["name"]; want[name] != nil && contains(listed, want[name]) {
+			delete(want, name)
+		}
+	}
+	if len(want) > 0 {
 		t.Errorf("the list lacks %v: %s", want, list.stdout)
 	}
 	status := sh.text("job", "status", running).stdout
 	if !strings.Contains(status, "2 running, 1 unknown") || !strings.Contains(status, down+" has it, and does not answer") {
 		t.Errorf("the status is:\n%s", status)
 	}
-
-	// Nothing shows whether the home has told the other cells that its job has ended. If it died first, it gets another turn.
-	ended := object{"name": stopped, "state": "stopped", "home": down, "counts": object{"stopped": 6.0, "queued": 0.0, "unknown": 0.0}}
-	sh.eventually("the list has the job that ended", func() bool {
-		if lists(list, ended) {
-			return true
-		}
-		t.Logf("the list lacks %v: %s", ended, list.stdout)
-		sh.ok("dev", "restart", down)
-		sh.eventually("the home answers again", func() bool { return sh.run("job", "status", stopped).exit == 0 })
-		sh.ok("dev", "kill", "--machine", down)
-		list = sh.ok("job", "list").has(`{"silent": [%q]}`, down)
-		return false
-	})
 }
