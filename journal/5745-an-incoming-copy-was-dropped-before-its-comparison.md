@@ -9,7 +9,10 @@
 
 **Fix.** When a loss at the home breaks a stream, the receiver counts every incoming copy as ahead, as it already did for the other ranges of the copy that found it. The break and the doubt are in one report.
 
-**An option that lost.** The directory could wait for each comparison. That worked, but needs a limit on the wait, after which the copy is lost again.
+**What the fix broke.** The salvage of such a copy listed all its rows, even those that the home had. The full suite found that, in `TestStoryAWriteThatReachedAStandbyWithAGapSurvivesThoughThatStandbyPullsOn`.
+A row of a copy that was never compared is now left out if the home has that very version. The home's record of its gaps is not used, since it need not have been adopted. Such a salvage needs the home, or `--allow-uncertain`.
+
+**An option that lost.** The directory could wait for each comparison. That worked, but needs a limit on the wait, after which the copy is lost again. It also failed this fix's story, in which the broken stream is replaced before the comparison.
 
 **Cost.** A copy that turns out to have nothing more than its home is kept until `cell salvage --forget`.
 

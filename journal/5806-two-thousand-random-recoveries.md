@@ -13,4 +13,4 @@
 
 A seed plays differently after almost any change to the code. 911536 passed on the next commit, before its bug was fixed. So each fix has a story.
 
-A second fix of 911706 was built and dropped. The incoming copy reported that it might be ahead, and the directory waited up to 30 s for its comparison. That keeps fewer needless copies, but adds a field and a time limit.
+A second fix of 911706 was built and dropped. The incoming copy reported that it might be ahead, and the directory waited up to 30 s for its comparison. That keeps fewer needless copies, but it failed the other fix's story.

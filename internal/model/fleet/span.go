@@ -235,6 +235,12 @@ type BoundaryEntry struct {
 	Unseen kv.Version `json:"unseen,omitempty"`
 }
 
+// IsUncompared reports whether an Ahead retired copy was never compared with its home at a position, and is only presumed
+// to be ahead there.
+func (s BoundaryEntry) IsUncompared(p keyspace.Position) bool {
+	return s.First <= p && p <= s.Last && s.From == 1 && s.At == 0
+}
+
 // ShowsDelete reports whether the copy of an Ahead retired copy is known to have had a version that its home still has at a
 // position. If the copy lacks that key, it has deleted it.
 func (s BoundaryEntry) ShowsDelete(p keyspace.Position, version kv.Version) bool {

@@ -63,8 +63,10 @@ func withoutKept(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite) (_ []f
 	var asked []eval.ListedKey
 	kept := map[string]bool{}
 	for _, row := range rows {
-		if p := keyspace.PositionOf(row.Key); !recorded.Drops(p, row.Version) {
-			asked = append(asked, eval.ListedKey{Position: p, Key: row.Key, Version: row.Version})
+		p := keyspace.PositionOf(row.Key)
+		uncompared := slices.ContainsFunc(w.BoundaryEntries, func(b fleet.BoundaryEntry) bool { return b.IsUncompared(p) })
+		if uncompared || !recorded.Drops(p, row.Version) {
+			asked = append(asked, eval.ListedKey{Position: p, Key: row.Key, Version: row.Version, Doubtful: uncompared})
 			kept[string(row.Key)] = true
 		}
 	}

@@ -16,7 +16,8 @@ type Comparison struct {
 	Home    fleet.Epoch // A range that has yet to begin it is not Ready.
 }
 
-// FindRows asks a home's range which of a retired copy's rows it cannot be shown to have had.
+// FindRows asks a home's range which of a retired copy's rows it cannot be shown to have had. For a Doubtful row, only
+// its having that very version shows it.
 type FindRows struct {
 	Comparison
 	Rows []ListedKey
@@ -74,7 +75,7 @@ func (e *Evaluator) findRows(f FindRows) (KeyList, error) {
 	answer := e.beginComparison(f.Comparison)
 	knowsGaps := span.Gaps.covers(f.Retired, span.Role.LossEpoch)
 	for _, k := range f.Rows {
-		had := knowsGaps && !span.Gaps.mayLack(k.Version, f.Retired) && k.Version <= span.lastEntry()
+		had := knowsGaps && !k.Doubtful && !span.Gaps.mayLack(k.Version, f.Retired) && k.Version <= span.lastEntry()
 		if had || !e.bounds.Contains(e.bounds.Table, k.Position) {
 			continue
 		}
