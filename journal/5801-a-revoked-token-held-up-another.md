@@ -15,3 +15,5 @@ A lane for each token would be simpler, but the listener's clients would then no
 **Test.** `TestRevokingATokenNeitherHoldsUpNorRefusesAnother`, which fails if the error reaches all tokens. In the tester's script, the valid token had no error in six revocations. Its longest wait was 0.66 s, on a machine with a load average near 200.
 
 **Cost.** None on the path of a command that meets no error.
+
+The first form of this change crashed `TestANodeWithoutTheCellTimeLeavesNoWriteInDoubtForItsDate` in a full run. Its listener had no `CloseClient`, and its token falls as the test ends.

@@ -68,7 +68,8 @@ func writeWithALostAttempt(t *testing.T, offset time.Duration) {
 	r := &rig{revoked: t.Context()}
 	r.Listener = redis.New(redis.Config{
 		Gate: r, Timeout: patience, Now: now, HasCellTime: hasCellTime.Load,
-		ClientFor: func(string) (*client.Client, func(), error) { return store, func() {}, nil },
+		ClientFor:   func(string) (*client.Client, func(), error) { return store, func() {}, nil },
+		CloseClient: func(string) {},
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
