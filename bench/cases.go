@@ -74,7 +74,7 @@ func unlessGiven[T any](t *turn, flag string, setting *T, usual T) {
 
 // plan returns a trial at --rate, if that was given.
 func (t *turn) plan(label string, usual time.Duration) trial {
-	tr := trial{Config: t.workload, label: label}
+	tr := trial{Config: t.workload, label: label, nodes: t.nodes}
 	tr.Rate = cmp.Or(t.rate, tr.Rate)
 	unlessGiven(t, "duration", &tr.Duration, usual)
 	return tr
@@ -138,7 +138,7 @@ func (t *turn) failover() error { return t.tryFaults([]string{"kill", "pause"}) 
 
 func (t *turn) tryFaults(faults []string) (err error) {
 	for i := 0; i < len(faults) && t.system.failsOver && err == nil; i++ {
-		tr := trial{Config: t.workload, fault: fault(faults[i])}
+		tr := trial{Config: t.workload, fault: fault(faults[i]), nodes: t.nodes}
 		tr.Duration, tr.Run = faultRunTime, "fault"
 		if tr.Rate, err = t.shareOfTop(2.0 / 3); err == nil {
 			_, err = t.try(tr)

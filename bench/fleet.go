@@ -116,15 +116,22 @@ func (f *fleet) await(what string, ready func(*adminapi.Status) bool) (err error
 	return fmt.Errorf("waited %v for %s (%v)", statusLimit, what, err)
 }
 
-// busiest names the node that leads the most ranges.
-func (f *fleet) busiest() (name string, err error) {
-	err = f.await("a status", func(s *adminapi.Status) bool {
-		if len(s.Nodes) > 0 {
-			name = slices.MaxFunc(s.Nodes, func(a, b adminapi.NodeStatus) int { return a.Leaders - b.Leaders }).Name
+// busiest names the node that leads the most ranges of the load's table. A node may lead other ranges, and none of those.
+func (f *fleet) busiest() (name string, _ error) {
+	var list struct{ Ranges []adminapi.RangeStatus }
+	if err := f.ask(&list, "ranges", "--table=default"); err != nil {
+		return "", err
+	}
+	leads := map[string]int{}
+	for _, r := range list.Ranges {
+		if leads[r.Leader]++; r.Leader != "" && (name == "" || leads[r.Leader] > leads[name]) {
+			name = r.Leader
 		}
-		return name != ""
-	})
-	return name, err
+	}
+	if name == "" {
+		return "", fmt.Errorf("none of the %d ranges of the load's table has a leader", len(list.Ranges))
+	}
+	return name, nil
 }
 
 // hitLeader does a fault to the hot item's leader, or else to the busiest node.

@@ -42,7 +42,7 @@ type options struct {
 	systems, binaries, faults []string
 	modes                     []string
 	etcdFlags, nodeFlags      []string
-	loadCores                 int
+	loadCores, nodes          int
 	repeats, serverCores      int
 	dir, out                  string
 	json                      bool
@@ -110,6 +110,7 @@ func (o *options) addFlags() {
 		"how Cellstone's client is driven; a second mode is measured as NAME-MODE, in cases top, hot and sweep")
 	flags.BoolVar(&o.enforce, "enforce-targets", false, "exit with 1 if a target is missed")
 	flags.IntVar(&o.loadCores, "load-cores", 0, "the most cores for the load (default: all that the servers leave)")
+	flags.IntVar(&o.nodes, "nodes", 3, "nodes in each of Cellstone's cells, except in case scale")
 	flags.IntVar(&o.repeats, "repeats", 1, "how many times to go round the systems")
 	flags.IntVar(&o.serverCores, "server-cores", 12, "cores for all servers together; the load runs on the rest")
 	flags.Float64Var(&o.workload.Rate, "start-rate", 10_000, "the `rate` at which each search begins")
@@ -126,8 +127,8 @@ func (o *options) addFlags() {
 }
 
 func (o *options) validate() error {
-	if o.flags.NArg() > 0 || o.repeats < 1 || o.serverCores < 1 || o.flags.Changed("rate") && o.rate < 1 {
-		return fmt.Errorf("%w: there are no arguments, and --repeats, --server-cores and --rate are at least 1", checkout.ErrBadConfig)
+	if o.flags.NArg() > 0 || o.repeats < 1 || o.serverCores < 1 || o.nodes < 1 || o.flags.Changed("rate") && o.rate < 1 {
+		return fmt.Errorf("%w: there are no arguments, and --repeats, --server-cores, --nodes and --rate are at least 1", checkout.ErrBadConfig)
 	}
 	if len(o.modes) == 0 || o.loadCores < 0 {
 		return fmt.Errorf("%w: there is at least one mode, and --load-cores is not negative", checkout.ErrBadConfig)

@@ -7,6 +7,7 @@ import "github.com/cellstone/cellstone/internal/model/kv"
 type attempts struct {
 	writes bool // The call is a write. A read has no effect that could be in doubt.
 	ownID  bool // The client made the request ID, so no other call has used it.
+	noID   bool // The write has no request ID, so it must not be sent again while it is in doubt.
 
 	// open counts the attempts that were handed to a connection, and that no node has since said had no effect.
 	open int

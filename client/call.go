@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +19,14 @@ type call struct {
 	maxLag        time.Duration
 	minWatermark  kv.Timestamp
 	batch         bool
+	ofInventory   bool
 	interactive   bool // See interactiveTimeout.
 	started       time.Time
 	deadline      time.Time
 	lookupsBefore uint64 // How many lookups the client had sent when the call started.
 	size          int64  // The bytes that are charged to its queue's account.
 
-	// Exactly one of these receives the outcome.
+	// The callback receives the outcome, or if there is none, the waiter.
 	callback func(Result, error)
 	waiter   *waiter
 
@@ -40,6 +42,7 @@ type call struct {
 	id         kv.RequestID // If the client makes the ID, it does so at the first attempt, so that IDs rise on the wire.
 	attempts   attempts
 	latest     attemptID
+	resent     bool
 	sentAt     time.Time // Of the latest attempt.
 	backoff    *backoff  // Nil until the call is refused for load.
 	list       *callList // Nil while the call is in an inbox, and once it has ended.
@@ -63,11 +66,11 @@ type attemptID struct {
 	id   wire.CallID
 }
 
-// newCall encodes a command that has been validated.
-func newCall(cmd *kv.Command, position keyspace.Position, opts *requestOptions) *call {
+// encode fills a new call from a command that has been validated.
+func (c *call) encode(cmd *kv.Command, position keyspace.Position, opts *requestOptions) {
 	const opOverhead = 16 // Enough for the flags, lengths and numbers of most operations.
-	c := &call{position: position, maxLag: opts.maxLag, minWatermark: opts.minWatermark, batch: opts.batch}
-	c.ops = kv.AppendOps(make([]byte, 0, cmd.Size()+opOverhead*len(cmd.Ops)), cmd.Ops)
+	c.position, c.maxLag, c.minWatermark, c.batch = position, opts.maxLag, opts.minWatermark, opts.batch
+	c.ops = kv.AppendOps(slices.Grow(c.ops, cmd.Size()+opOverhead*len(cmd.Ops)), cmd.Ops)
 	c.size = int64(len(c.ops) + callOverhead)
 	if cmd.Ops[0].Kind != kv.Scan {
 		c.items = len(cmd.Ops)
@@ -75,9 +78,9 @@ func newCall(cmd *kv.Command, position keyspace.Position, opts *requestOptions) 
 	if cmd.Writes() {
 		c.id = kv.ParseRequestID(opts.id)
 		c.callerID = opts.id
-		c.attempts = attempts{writes: true, ownID: opts.id == ""}
+		c.ofInventory = opts.ofInventory
+		c.attempts = attempts{writes: true, ownID: opts.id == "" && !opts.ofInventory, noID: opts.ofInventory}
 	}
-	return c
 }
 
 // lockQueue locks the queue that owns the call, and returns it.
@@ -105,12 +108,13 @@ func (c *call) account() *memoryAccount { return c.queue.Load().account }
 // appendAttempt appends the call to a frame. From here on it may take effect. header has the fields that all the
 // calls of the queue share, and the rest of it is overwritten.
 func (c *call) appendAttempt(frame []byte, attempt attemptID, header *kv.Command, now time.Time) []byte {
-	c.latest = attempt
+	c.latest, c.resent = attempt, c.latest.conn != nil
 	c.sentAt = now
 	c.attempts.sent()
 	header.ID = c.id
 	header.MaxLag = c.maxLag
 	header.Batch = c.batch
+	header.OfInventory = c.ofInventory
 	header.Timeout = c.deadline.Sub(now)
 	return wire.AppendEncodedCall(frame, attempt.id, header, c.ops)
 }
@@ -145,7 +149,7 @@ func (cs *completions) deliver() {
 
 func (done *completion) deliver() {
 	c := done.call
-	if w := c.waiter; w != nil {
+	if w := c.waiter; c.callback == nil {
 		w.result, w.err = done.result()
 		w.done <- struct{}{}
 		return
@@ -161,8 +165,14 @@ func (done *completion) result() (Result, error) {
 	if done.answer == nil {
 		return Result{}, done.failure()
 	}
+<<<<<<< HEAD
 	result := resultOf(done.answer, done.call.queue.Load())
 	result.id = done.call.sentID()
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	result := resultOf(done.answer, done.call.queue.Load())
+=======
+	result := resultOf(done.answer, done.call.queue.Load(), done.call.group == nil)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if done.call.attempts.ownID {
 		result.Duplicate = false // The client's own retries do not concern the caller.
 	}

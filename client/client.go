@@ -7,8 +7,8 @@
 // A request is sent at once, unless its node owes several answers. It then waits
 // for others to share its frame: about a third of a round trip, and at most 1 ms.
 //
-// A Client connects to a node when it first needs that node, and closes a connection
-// that has been idle for a minute at the most.
+// A Client learns routes as it needs them, a few at a time. It connects to a node when it
+// first needs that node, and closes a connection that has been idle for a minute at the most.
 //
 // # Outcomes
 //
@@ -46,6 +46,14 @@
 // little behind. Requests go to the home. A failover can drop the writes that the
 // standby lacks: [Result.Lag] says how many seconds' worth that is, and a write
 // with [WaitRemote] is never among them. A read with [Remote] goes to the standby.
+//
+// # Carts
+//
+// An [Inventory] takes a whole cart out of stock in one transaction, in the caller's own cell.
+//
+// # Changes
+//
+// A [Feed] delivers every change to a table or to an inventory's carts, from a cursor.
 package client
 
 import (
@@ -54,7 +62,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+<<<<<<< HEAD
 	"strings"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	"sync"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -64,6 +77,7 @@ import (
 const (
 	DefaultTimeout         = 10 * time.Second
 	DefaultMaxPendingBytes = 512 << 20
+	DefaultMaxConnections  = 2048
 )
 
 // Config says how to reach a fleet. Only Addrs is required.
@@ -94,6 +108,10 @@ type Config struct {
 	// only half of what the others leave free, and a cell three quarters.
 	MaxPendingBytes int
 
+	// MaxConnections bounds the connections that the client keeps. To open another, it closes one that it has not used
+	// lately. No call waits or fails for this, so the client has more while calls are waiting at more nodes than this.
+	MaxConnections int
+
 	// Watermarks may be shared by several clients of one fleet. Their remote reads then never go
 	// backward, and their writes keep their order, as if they were one client. By default, each client has its own.
 	Watermarks *Watermarks
@@ -103,8 +121,8 @@ func (cfg Config) withDefaults() (Config, error) {
 	if len(cfg.Addrs) == 0 {
 		return cfg, errors.New("no node's address was given")
 	}
-	if cfg.Timeout < 0 || cfg.MaxPendingBytes < 0 {
-		return cfg, errors.New("the timeout and the limit on pending bytes cannot be negative")
+	if cfg.Timeout < 0 || cfg.MaxPendingBytes < 0 || cfg.MaxConnections < 0 {
+		return cfg, errors.New("the timeout and the limits on pending bytes and on connections cannot be negative")
 	}
 	for _, addr := range cfg.Addrs {
 		if _, _, err := net.SplitHostPort(addr); err != nil && cfg.Dial == nil {
@@ -123,6 +141,7 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.Token = strings.TrimSpace(cfg.Token) // It often comes from a file, and no node has a token that ends in a space.
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxPendingBytes = cmp.Or(cfg.MaxPendingBytes, DefaultMaxPendingBytes)
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	return cfg, nil
 }
 
@@ -130,6 +149,8 @@ func (cfg Config) withDefaults() (Config, error) {
 type Client struct {
 	router *router
 	ids    *idSource
+
+	inventories sync.Map // From a name to its *inventoryState.
 }
 
 // New returns a Client without waiting for any node. It connects when it is
@@ -166,7 +187,9 @@ func (c *Client) Close() error {
 }
 
 // Table returns a handle on a table. It does not check that the table exists.
-func (c *Client) Table(name string) *Table { return &Table{name: name, router: c.router} }
+func (c *Client) Table(name string) *Table {
+	return &Table{name: name, router: c.router}
+}
 
 // NewRequestID returns an ID for [RequestID], for a caller that wants to store
 // it before the write is sent. The ID carries its age: a retry within 10

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"container/list"
 	"context"
 	"encoding/json"
 	"net"
@@ -40,9 +41,18 @@ type conn struct {
 	cancel  context.CancelCauseFunc // Closes the connection.
 	batcher *batcher
 
+<<<<<<< HEAD
 	wrote     atomic.Bool  // Something was sent since the last check for idleness.
 	lastHeard atomic.Int64 // When bytes last arrived, as the time since router.created.
 	roundTrip atomic.Int64 // The quickest of the dial and the lookups, as a time.Duration.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	wrote     atomic.Bool  // Something was sent since the last check for idleness.
+	lastHeard atomic.Int64 // When the last frame arrived, as the time since router.created.
+=======
+	wrote      atomic.Bool  // Something was sent since the last check for idleness.
+	usedLately atomic.Bool  // Likewise, since makeRoom last examined the connection.
+	lastHeard  atomic.Int64 // When the last frame arrived, as the time since router.created.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// The router's lock guards these fields.
 	node        *node // A seed's conn is handed to another node, by its own reader, once its cell is known.
@@ -50,6 +60,7 @@ type conn struct {
 	lookups     map[wire.CallID]lookup // Those that the node has yet to answer.
 	lookupsFrom time.Time              // When lookups last ceased to be empty.
 	idleTimer   *time.Timer
+	entry       *list.Element // In router.conns.
 
 	// mu guards the work that the writer has yet to pick up.
 	mu      sync.Mutex
@@ -147,6 +158,7 @@ func (c *conn) writeFrames(socket net.Conn) error {
 		return nil
 	}
 	c.wrote.Store(true)
+	c.usedLately.Store(true)
 	_, err := socket.Write(frames)
 	return err
 }
@@ -219,6 +231,7 @@ type answer struct {
 	attempt attemptID
 	call    *call // Nil if the attempt is no longer pending.
 	result  kv.Result
+	item    [1]kv.Item // Room for the result's only item.
 }
 
 // An answerBatch is one frame of answers, and what has come of them so far.
@@ -247,8 +260,9 @@ func (c *conn) receiveAnswers(body []byte, now time.Time) error {
 
 	reader := codec.NewReader(body)
 	for reader.More() {
-		id, result := wire.ReadAnswer(reader)
-		batch.answers = append(batch.answers, answer{attempt: attemptID{c, id}, result: result})
+		batch.answers = append(batch.answers, answer{attempt: attemptID{conn: c}})
+		a := &batch.answers[len(batch.answers)-1]
+		a.attempt.id, a.result = wire.ReadAnswerInto(reader, a.item[:])
 	}
 	if err := reader.Err(); err != nil {
 		return err
@@ -264,6 +278,7 @@ func (c *conn) receiveAnswers(body []byte, now time.Time) error {
 	batch.passToQueues()
 	if batch.quickest != noRoundTrip {
 		batch.from.roundTrip.observe(batch.quickest, now)
+		batch.from.patience.answered(len(batch.done))
 	}
 	if batch.acceptedID {
 		c.router.ids.clock.accepted(batch.from, now)

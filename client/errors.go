@@ -28,6 +28,15 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 )
 
+// Two kinds of ErrConditionFailed, from an [Inventory]. An error that matches one of these matches that too.
+var (
+	// ErrSoldOut means that the whole fleet had too few units of [Error.Item] that were in no cart.
+	ErrSoldOut = errors.New("sold out")
+
+	// ErrCartNotFound means that no cart has the id.
+	ErrCartNotFound = errors.New("cart not found")
+)
+
 // The codes that the client adds to those of the nodes.
 const (
 	codeTimeout     = "timeout"
@@ -36,7 +45,13 @@ const (
 	codeClientFull  = "client_full"
 	codeUnknownCell = "unknown_cell"
 	codeClosed      = "client_closed"
+<<<<<<< HEAD
 	codeApplied     = "already_applied" // The range knows that much of a request, and no longer has its answer.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+
+	codeUnknownInventory = "unknown_inventory"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 )
 
 // An Error says why a call did not succeed, and whether anything changed.
@@ -44,17 +59,27 @@ type Error struct {
 	Outcome   error  // ErrConditionFailed, ErrInvalid, ErrRefused or ErrUnknown.
 	Code      string // For programs, such as "no_quorum". docs/api.md lists them.
 	Message   string // For people.
-	RequestID string // After ErrUnknown: the ID with which to retry.
+	RequestID string // After ErrUnknown: the ID with which to retry. A cart has none, and is retried by its own id.
 
 	// RetryAfter is set if the call was refused for load. A retry any sooner only adds to it.
 	RetryAfter time.Duration
 
-	cause error // The context's error, if that ended the call.
+	// With ErrSoldOut, Item has only Available units that are in no cart. An unknown item is named here too.
+	Item      string
+	Available int64
+
+	cause error // The context's error, if that ended the call, or else a more exact outcome.
 }
 
 func (e *Error) Error() string {
+<<<<<<< HEAD
 	if e.Code == codeApplied {
 		return fmt.Sprintf("%s (%s); do not send it again", e.Message, e.Code)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	if e.Outcome == ErrUnknown && e.RequestID == "" {
+		return fmt.Sprintf("%s (%s); the write may take effect, once", e.Message, e.Code)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	if e.Outcome == ErrUnknown {
 		return fmt.Sprintf("%s (%s); the write may take effect, once: retry with request id %s", e.Message, e.Code, e.RequestID)

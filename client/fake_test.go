@@ -51,6 +51,7 @@ type fakeNode struct {
 
 	commands             []kv.Command
 	dials, locates       int
+	routesSent           int
 	frames, largestFrame int
 }
 
@@ -269,7 +270,13 @@ func (f *fakeCell) locate(n *fakeNode, body []byte) []byte {
 			reply.Ranges = append(reply.Ranges, route)
 		}
 	}
+	for block := range slices.Chunk(reply.Ranges, wire.NearRoutes) {
+		if q.Near != nil && block[0].Bounds.First <= *q.Near {
+			reply.Ranges = block
+		}
+	}
 	reply.Paginate()
+	n.routesSent += len(reply.Ranges)
 	return wire.JSONFrame(wire.KindRoutes, reply)
 }
 

@@ -190,6 +190,38 @@ func TestAClientConnectsOnlyToNodesThatItNeeds(t *testing.T) {
 	})
 }
 
+func TestAClientKeepsOnlySoManyConnections(t *testing.T) {
+	const most = 8
+	bubble.Test(t, func(t *testing.T) {
+		f, keys := newLargeFleet(t), keyOfEachLargeRange()
+		var hotDials atomic.Int64
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == largeAddr(0, 100) {
+				hotDials.Add(1)
+			}
+			return f.dial(ctx, addr)
+		}
+		c, err := New(Config{Addrs: []string{largeAddr(0, 0)}, Token: f.token, Dial: dial, MaxConnections: most})
+		want(t, "error", err, nil)
+		defer c.Close()
+		table := c.Table("default")
+		var bursts []*burst
+		for _, key := range keys[:4*most] {
+			bursts = append(bursts, startBurst(t.Context(), table, key, 1))
+		}
+		for _, b := range bursts {
+			b.mustSucceed(t)
+		}
+		for _, key := range keys[40:80] {
+			startBurst(t.Context(), table, key, 1).mustSucceed(t)
+			startBurst(t.Context(), table, keys[100], 1).mustSucceed(t)
+			synctest.Wait()
+			wantAtMost(t, "connections", f.open.Load(), most)
+		}
+		wantAtMost(t, "dials of the node that every other call needs", hotDials.Load(), 2)
+	})
+}
+
 func TestAClientThatHasUsedAThousandNodesStaysSmall(t *testing.T) {
 	for _, tc := range []struct {
 		name                   string

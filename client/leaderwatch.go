@@ -85,6 +85,11 @@ func (w *leaderWatch) becameBusy(now time.Time) {
 	}
 }
 
+// isSuspected reports whether the leader's silence, and nothing else, has led to lookups.
+func (w *leaderWatch) isSuspected() bool {
+	return w.failingSince.IsZero() && w.lookedUpAt.Sub(w.progressAt) >= suspectAfter
+}
+
 // answered records that the leader ran a call.
 func (w *leaderWatch) answered(now time.Time) {
 	w.progressAt = now
@@ -166,8 +171,12 @@ func (w *leaderWatch) nextLookup(oldest time.Time, usualWait time.Duration) time
 	return earlier(forSilence, forStuckCall)
 }
 
-// lookUp records a round of lookups, and reports whether it should go beyond the range's replicas.
-func (w *leaderWatch) lookUp(now time.Time, usualWait time.Duration, knowsReplicas bool) (widen bool) {
+// searchWaits are the waits before another node is asked for a missing route, once one, two or more have yet to answer.
+var searchWaits = [...]time.Duration{minWidenInterval, 4 * minWidenInterval, 16 * minWidenInterval, time.Second}
+
+// lookUp records a round of lookups, and reports whether it should go beyond the range's replicas. For keys that have
+// no route, each node that has yet to answer lengthens the wait, so that new clients do not flood a cell that is slow.
+func (w *leaderWatch) lookUp(now time.Time, usualWait time.Duration, knowsReplicas bool, unanswered int) (widen bool) {
 	w.lookedUpAt = now
 	interval := minWidenInterval
 	if knowsReplicas {
@@ -176,6 +185,8 @@ func (w *leaderWatch) lookUp(now time.Time, usualWait time.Duration, knowsReplic
 			return false
 		}
 		interval = min(max(stalled/4, minWidenInterval), maxWidenInterval)
+	} else if unanswered > 0 {
+		interval = usualWait + searchWaits[min(unanswered, len(searchWaits))-1]
 	}
 	if now.Sub(w.widenedAt) < interval {
 		return false

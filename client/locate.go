@@ -102,6 +102,8 @@ func (q *routeQuery) run(ctx context.Context, step func([]target, time.Time) (do
 	}
 	r := q.router
 	var ranges []Range
+	r.queries.Add(1)
+	defer r.queries.Add(-1)
 	err := r.poll(ctx, q.news, func(now time.Time) (done bool, err error) {
 		if q.firstAnswer.IsZero() {
 			if q.noTable {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -45,16 +46,39 @@ func (r *router) lookUpLeader(q *rangeQueue, now time.Time) {
 		q.spanLookup = r.newLookupID()
 	}
 	l := lookup{table: q.table.tableKey, locate: q.locateRange()}
-	widen := q.watch.lookUp(now, q.usualWait(), q.Known())
+	widen := q.watch.lookUp(now, q.usualWait(), q.Known(), q.unansweredSearches())
 	for _, replica := range q.Route.Replicas {
 		r.ask(q.cell.node(replica.Addr), l, now)
 	}
 	if widen {
-		r.ask(r.nodes.nextIn(q.table.cellToAsk(&q.target), now), l, now)
+		r.search(q, l, now)
 	}
 	if q.span.known() {
 		r.lookUpSpan(q, now)
 	}
+}
+
+// search asks a node that need not be a replica of a queue's range. The first question about keys that have no route goes to
+// the node that answered the last one, since a new connection would cost far more than the question.
+func (r *router) search(q *rangeQueue, l lookup, now time.Time) {
+	cell := q.table.cellToAsk(&q.target)
+	n := cell.informant
+	if n == nil || n.conn == nil || q.Known() || q.searched {
+		n = r.nodes.nextIn(cell, now)
+	}
+	q.searched = true
+	if r.ask(n, l, now); n != nil && n.conn != nil && !slices.Contains(q.searches, n.conn) {
+		q.searches = append(q.searches, n.conn)
+	}
+}
+
+// unansweredSearches counts the nodes that search has asked, and that may yet answer.
+func (q *rangeQueue) unansweredSearches() int {
+	q.searches = slices.DeleteFunc(q.searches, func(c *conn) bool {
+		_, unanswered := c.lookups[q.rangeLookup]
+		return !unanswered || c.node.conn != c
+	})
+	return len(q.searches)
 }
 
 // locateRange returns the message that asks for the queue's route.
@@ -71,6 +95,9 @@ func (q *rangeQueue) locateRange() wire.Locate {
 	case q.span.known():
 		locate.Position = new(q.First)
 		locate.Last = q.Last
+		fallthrough
+	default:
+		locate.Near = new(q.lookupPosition())
 	}
 	return locate
 }
@@ -105,14 +132,19 @@ func (r *router) lookUpSpan(q *rangeQueue, now time.Time) {
 }
 
 // askOtherCopy asks the cell that has another copy of a queue's span. That copy may be the next home, so the client
-// also learns its routes and connects to its leaders.
+// also learns its routes around the queue's keys, and connects to their leaders.
 func (r *router) askOtherCopy(q *rangeQueue, other place, l lookup, now time.Time) {
-	for stretch := range q.table.stretches(other, q.span.first, q.span.last) {
-		r.connect(other.cell.node(stretch.LeaderAddr()), now)
-		if !stretch.Known() {
-			l.locate.Position = new(q.span.first)
-			l.locate.Last = q.span.last
+	routes := q.table.routesOf(other)
+	at := routes.Find(q.lookupPosition())
+	for _, stretch := range routes[max(at-wire.NearRoutes, 0):min(at+wire.NearRoutes, len(routes))] {
+		if stretch.First <= q.span.last && q.span.first <= stretch.Last {
+			r.connect(other.cell.node(stretch.LeaderAddr()), now)
 		}
+	}
+	if unknown := &routes[at]; !unknown.Known() {
+		l.locate.Near = l.locate.Position
+		l.locate.Position = new(max(unknown.First, q.span.first))
+		l.locate.Last = min(unknown.Last, q.span.last)
 	}
 	r.ask(other.cell.nextNode(now), l, now)
 }
@@ -199,13 +231,21 @@ func (r *router) learnCells(c *conn, l *lookup, routes *wire.Routes, now time.Ti
 	if c.node.cell == r.nodes.seeds {
 		r.nodes.moveSeed(c.node, from)
 	}
+<<<<<<< HEAD
 	return from
 }
 
 // learnRoutes takes in an answer that says where a table is.
 func (r *router) learnRoutes(c *conn, l *lookup, routes *wire.Routes, now time.Time, done *completions) {
 	from := r.learnCells(c, l, routes, now)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	if l.locate.Have == nil && len(routes.Ranges) > 0 {
+		from.informant = c.node
+	}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	t := r.table(l.table)
+	t.trimRoutes(now)
 	t.learn(from, routes, now)
 	t.endUnserved(from, l, now, done)
 }

@@ -49,8 +49,9 @@ func (n *node) tookOverWithin(d time.Duration, now time.Time) bool {
 }
 
 // rejects reports whether the node has turned the client away for a reason that will not pass.
-func (n *node) rejects() bool {
-	code := n.lastFailure.code
+func (n *node) rejects() bool { return isRejection(n.lastFailure.code) }
+
+func isRejection(code string) bool {
 	return code == wire.RejectToken || code == wire.RejectForbidden || code == wire.RejectVersion
 }
 
@@ -63,9 +64,12 @@ type cellState struct {
 	byAddr map[string]*node
 	turn   int // The index of the node that nextNode last returned.
 
+	informant *node // The node that last answered a search. It may be nil.
+
 	// These fields are safe for concurrent use.
 	lastFailure sharedReason // Of any of the cell's nodes.
 	roundTrip   roundTripEstimate
+	patience    patience
 	correction  atomic.Pointer[clockCorrection] // Nil unless the cell has found this machine's clock wrong.
 	clock       *highestClock                   // It may be shared with other clients.
 	bytes       atomic.Int64                    // Of the pending calls that are routed to the cell.

@@ -73,7 +73,7 @@ func Add(key string, by int64, opts ...Option) Op {
 }
 
 // Scan reads one page of the keys that start with prefix, which must hold a
-// whole {tag}. It takes [After] and [Limit], and must be a request's only Op.
+// whole {tag} unless it is [AcrossTags]. It takes [After] and [Limit], and must be a request's only Op.
 // After many expired or deleted keys its page is one Item that is not Found, to
 // go on from; [Table.Scan] does that by itself.
 func Scan(prefix string, opts ...Option) Op {
@@ -110,6 +110,7 @@ const (
 	optionUntil
 	optionAllowEmpty
 	optionCanonical
+	optionCursor
 
 	// The rest belong to a whole request.
 	optionRequestID
@@ -221,8 +222,10 @@ func (o Option) applyTo(op *kv.Op) error {
 		return errors.New("an operation takes one condition; add a check for another")
 	case o.kind == optionTTL && o.number == 0:
 		return errors.New("a ttl must be above zero; leave it out for no expiry")
-	case (o.kind == optionAfter || o.kind == optionLimit) && op.Kind != kv.Scan:
+	case (o.kind == optionAfter || o.kind == optionLimit || o.kind == optionCursor) && op.Kind != kv.Scan:
 		return errors.New("only a scan takes a limit or a key to start after")
+	case o.kind == optionAfter && op.Value != nil, o.kind == optionCursor && op.Value == nil && len(op.After) > 0:
+		return errors.New("a scan across tags goes on from its cursor, and not from a key")
 	}
 	switch o.kind {
 	case optionCondition:
@@ -239,6 +242,8 @@ func (o Option) applyTo(op *kv.Op) error {
 		op.Guard.HasMax, op.Guard.Max = true, o.number
 	case optionAfter:
 		op.After = []byte(o.text)
+	case optionCursor:
+		return Cursor(o.text).applyTo(op)
 	case optionLimit:
 		op.Limit = int(o.number)
 	}
@@ -251,6 +256,9 @@ type requestOptions struct {
 	waitRemote, remote, batch bool
 	maxLag                    time.Duration
 	minWatermark              kv.Timestamp
+
+	// ofInventory marks a step of the inventory protocol. It may write an inventory's table, and has no request ID.
+	ofInventory bool
 }
 
 // parse sets the options of a request. If the request is a single operation, op is that operation and takes its own

@@ -57,6 +57,10 @@ type rangeQueue struct {
 	// These identify the queue's lookups of its range and of its span. They are zero until the first lookup.
 	rangeLookup, spanLookup wire.CallID
 
+	// See router.search.
+	searched bool
+	searches []*conn
+
 	timer   *time.Timer // Nil until it is first needed.
 	timerAt time.Time   // Zero unless the timer is running, or has fired and onTimer has yet to finish.
 }
@@ -216,6 +220,10 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 			q.fail(c, q.whyWaiting(c).until(context.DeadlineExceeded), expired)
 			continue
 		}
+		if c.attempts.noID && c.attempts.inDoubt() {
+			q.fail(c, reasonOfResult(&kv.Result{Code: kv.Interrupted}), expired)
+			continue
+		}
 		if c.attempts.ownID && c.id.IsZero() {
 			if idDate == 0 {
 				idDate = conn.dateForID(q.cell, now)
@@ -266,6 +274,9 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	awaited := c.list == &q.inFlight && c.latest == a.attempt
 	leaderRanIt := step == deliver || step == reject || result.Code == kv.Lagging || result.Code == kv.NoStandby
 	if awaited && leaderRanIt {
+		if q.watch.isSuspected() && q.kind == homeRequest {
+			q.cell.patience.suspectedNeedlessly(now.Sub(q.watch.progressAt))
+		}
 		q.watch.answered(now)
 		batch.quickest = min(batch.quickest, max(now.Sub(c.sentAt), 0))
 	}
@@ -477,7 +488,7 @@ func (q *rangeQueue) onTimer() {
 
 // nextLookup returns when next to ask who leads the range.
 func (q *rangeQueue) nextLookup() time.Time {
-	usualWait := q.usualWait()
+	usualWait := q.usualWait() + q.cell.patience.load()
 	if oldest := q.inFlight.front; oldest != nil {
 		return q.watch.nextLookup(oldest.sentAt, usualWait)
 	}

@@ -53,6 +53,9 @@ type Result struct {
 	// More reports that a scan may have keys after this page.
 	More bool
 
+	// Cursor is where a scan [AcrossTags] goes on, if it has More.
+	Cursor Cursor
+
 	// Duplicate reports that the caller's request ID had been used before, and
 	// this is the first answer again. That first use may be an attempt of this
 	// same call, whose reply was lost.
@@ -100,10 +103,24 @@ func (r *Result) LagMillis() (ms int64, known bool) {
 	return (r.Lag + time.Millisecond - 1).Milliseconds(), r.Lag != LagUnknown
 }
 
-// resultOf converts the answer to a call of a queue.
-func resultOf(res *kv.Result, from *rangeQueue) Result {
+// A loneItem lets the usual result take one allocation. It has room for any counter.
+type loneItem struct {
+	items [1]Item
+	value [24]byte
+}
+
+// resultOf converts the answer to a call of a queue. With copyValues, a value that is kept does not keep its whole frame in memory.
+func resultOf(res *kv.Result, from *rangeQueue, copyValues bool) Result {
+	var items []Item
+	var room []byte
+	if copyValues && len(res.Items) == 1 {
+		lone := new(loneItem)
+		items, room = lone.items[:], lone.value[:0]
+	} else {
+		items = make([]Item, len(res.Items))
+	}
 	out := Result{
-		Items:     make([]Item, len(res.Items)),
+		Items:     items,
 		FailedOp:  res.FailedOp,
 		More:      res.More,
 		Duplicate: res.Duplicate,
@@ -119,10 +136,14 @@ func resultOf(res *kv.Result, from *rangeQueue) Result {
 	}
 	for i, it := range res.Items {
 		out.Items[i] = Item{Found: it.Found, Key: string(it.Key), Value: it.Value, Version: Version(it.Version)}
+		if copyValues && it.Value != nil {
+			out.Items[i].Value = append(room, it.Value...)
+		}
 		if it.Expires != 0 {
 			out.Items[i].Expires = time.UnixMicro(int64(it.Expires))
 		}
 	}
+	out.takeCursor()
 	if len(out.Items) > 0 {
 		out.Item = out.Items[0]
 	}

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,12 +39,15 @@ const idleTimeout = 30 * time.Second
 // A router is the state that all of a client's calls share: its tables, its nodes and its connections.
 type router struct {
 	// These fields do not change.
-	dial     wire.DialFunc
-	token    string
-	timeout  time.Duration
-	maxBytes int64
-	ids      *idSource
-	created  time.Time
+	addrs     []string // As configured.
+	dial      wire.DialFunc
+	token     string
+	timeout   time.Duration
+	maxBytes  int64
+	maxConns  int
+	maxRoutes int
+	ids       *idSource
+	created   time.Time
 
 	watermarks *Watermarks
 
@@ -50,12 +55,13 @@ type router struct {
 	endLifetime context.CancelFunc
 
 	// Callers use these fields without the lock. Changing the first three needs it.
-	closed    atomic.Bool
-	tables    sync.Map // From tableKey to *tableState.
-	lookups   atomic.Uint64
-	deadlines deadlineGroups
-	runQueue  runQueueMonitor
-	waiters   sync.Pool // Of *waiter.
+	closed     atomic.Bool
+	tables     sync.Map // From tableKey to *tableState.
+	lookups    atomic.Uint64
+	queries    atomic.Int64 // The calls of Locate and Ranges that are under way, which need every route that they learn.
+	deadlines  deadlineGroups
+	runQueue   runQueueMonitor
+	spareCalls sync.Pool // See Table.wait.
 
 	congestedRanges atomic.Int64 // The queues that are congested and have calls. See congestion.go.
 
@@ -69,11 +75,13 @@ type router struct {
 
 	mu           sync.Mutex
 	nodes        *nodeSet
+	conns        list.List // Of *conn.
 	lastLookupID wire.CallID
 }
 
 func newRouter(cfg Config, ids *idSource) *router {
 	r := &router{
+<<<<<<< HEAD
 		dial:     cfg.Dial,
 		token:    cfg.Token,
 		timeout:  cfg.Timeout,
@@ -81,12 +89,42 @@ func newRouter(cfg Config, ids *idSource) *router {
 		ids:      ids,
 		created:  time.Now(),
 		nodes:    newNodeSet(cfg.Addrs, cfg.Watermarks),
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		dial:      cfg.Dial,
+		token:     cfg.Token,
+		timeout:   cfg.Timeout,
+		maxBytes:  int64(cfg.MaxPendingBytes),
+		ids:       ids,
+		created:   time.Now(),
+		connected: make(chan struct{}),
+		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
+=======
+		addrs:     slices.Clone(cfg.Addrs),
+		dial:      cfg.Dial,
+		token:     cfg.Token,
+		timeout:   cfg.Timeout,
+		maxBytes:  int64(cfg.MaxPendingBytes),
+		maxConns:  cfg.MaxConnections,
+		maxRoutes: maxRoutes,
+		ids:       ids,
+		created:   time.Now(),
+		connected: make(chan struct{}),
+		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 		watermarks: cfg.Watermarks,
 	}
 	r.runQueue.sample = sampleRunQueue
+<<<<<<< HEAD
 	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
+	r.noteConnected = sync.OnceFunc(func() { close(r.connected) })
+=======
+	r.spareCalls.New = func() any { return new(call) }
+	r.noteConnected = sync.OnceFunc(func() { close(r.connected) })
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	return r
 }
 
@@ -175,6 +213,7 @@ func (r *router) connect(n *node, now time.Time) *conn {
 	if n.conn != nil || r.closed.Load() || now.Before(n.redialAt) {
 		return n.conn
 	}
+	r.makeRoom(now)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	c := &conn{
 		router:  r,
@@ -185,6 +224,7 @@ func (r *router) connect(n *node, now time.Time) *conn {
 		lookups: map[wire.CallID]lookup{},
 	}
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { r.closeIfIdle(c) })
+	c.entry = r.conns.PushBack(c)
 	n.conn = c
 	hello := wire.Hello{Purpose: wire.ForClient, Token: r.token, CellID: n.cell.id}
 	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n, hello)) })
@@ -196,6 +236,7 @@ func (n *node) disconnect() {
 	if n.conn != nil {
 		n.conn.cancel(net.ErrClosed)
 		n.conn.idleTimer.Stop()
+		n.conn.router.conns.Remove(n.conn.entry)
 		n.conn = nil
 	}
 }
@@ -247,20 +288,9 @@ func (r *router) closeIfIdle(c *conn) {
 	c.pendingMu.Lock()
 	c.pending.trim()
 	c.unlockPending()
-	if !c.wrote.Swap(false) {
-		for q := range c.queues {
-			q.mu.Lock()
-			if q.idle() {
-				q.attach(nil)
-			}
-			q.mu.Unlock()
-		}
-		if len(c.queues) == 0 {
-			c.node.disconnect()
-			return
-		}
+	if c.wrote.Swap(false) || !c.closeUnlessNeeded() {
+		c.idleTimer.Reset(idleTimeout)
 	}
-	c.idleTimer.Reset(idleTimeout)
 }
 
 // failAll ends every pending call. Once the client is closed, it also retires the queues. It needs the lock.

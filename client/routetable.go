@@ -131,6 +131,21 @@ func (t *routeTable) forgetOldCopies() {
 	maps.DeleteFunc(t.routes, func(p place, _ routecache.Map) bool { return !current[p] })
 }
 
+// forget drops a copy's routes that overlap a run of positions.
+func (t *routeTable) forget(p place, first, last keyspace.Position) {
+	if routes := t.routes[p]; routes != nil {
+		routes.Forget(first, last)
+		t.routes[p] = routes
+	}
+}
+
+func (t *routeTable) countRoutes() (count int) {
+	for _, routes := range t.routes {
+		count += len(routes)
+	}
+	return count
+}
+
 func (t *routeTable) routesOf(p place) routecache.Map {
 	if routes := t.routes[p]; routes != nil {
 		return routes

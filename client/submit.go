@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -81,7 +80,8 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 		return nil, refusedAtOnce(&reasonOverloaded)
 	}
 
-	c := newCall(&cmd, position, options)
+	c := r.spareCalls.Get().(*call)
+	c.encode(&cmd, position, options)
 	if !q.account.reserve(c.size) {
 		return nil, refusedAtOnce(&reasonFull)
 	}
@@ -152,24 +152,39 @@ func refusedAtOnce(why *reason) error {
 //go:noinline
 func refusedByContext(ctxErr error) error { return reasonSilence.until(ctxErr).as(ErrRefused) }
 
-// A waiter receives the outcome of a blocking call. Every call ends exactly once and its caller always waits for that,
-// so nothing else uses the waiter when the caller returns it to the pool.
+// A waiter receives the outcome of a blocking call. Every call ends exactly once and its caller always waits for that.
 type waiter struct {
 	done   chan struct{} // It has room for the one signal.
 	result Result
 	err    error
+	timer  *time.Timer // Nil until a call has had no deadline.
 }
+
+func (w *waiter) startTimer(timeout time.Duration) <-chan time.Time {
+	if w.timer == nil {
+		w.timer = time.NewTimer(timeout)
+	} else {
+		w.timer.Reset(timeout)
+	}
+	return w.timer.C
+}
+
+// maxSpareOps bounds the buffer that a spare call keeps, since the next call is charged only for what it uses.
+const maxSpareOps = 512
 
 // wait submits a call and waits for its outcome. The calling goroutine watches its own context, so a call that times
 // out needs no other goroutine.
 func (t *Table) wait(ctx context.Context, c *call, result *Result) error {
-	w := t.router.waiters.Get().(*waiter)
-	c.waiter = w
+	if c.waiter == nil {
+		c.waiter = &waiter{done: make(chan struct{}, 1)}
+	}
+	w, ops := c.waiter, c.ops
+	if cap(ops) > maxSpareOps {
+		ops = nil
+	}
 	var timeout <-chan time.Time
 	if _, ok := ctx.Deadline(); !ok {
-		timer := time.NewTimer(t.router.timeout)
-		defer timer.Stop()
-		timeout = timer.C
+		timeout = w.startTimer(t.router.timeout)
 	}
 	c.queue.Load().submit(c, c.started)
 
@@ -184,15 +199,13 @@ func (t *Table) wait(ctx context.Context, c *call, result *Result) error {
 	}
 	*result = w.result
 	err := w.err
-	*w = waiter{done: w.done}
-	t.router.waiters.Put(w)
-
-	// Callers keep values, and a small value must not keep its whole frame in memory.
-	for i := range result.Items {
-		result.Items[i].Value = bytes.Clone(result.Items[i].Value)
+	if *w = (waiter{done: w.done, timer: w.timer}); timeout != nil {
+		w.timer.Stop()
 	}
-	if len(result.Items) > 0 {
-		result.Value = result.Items[0].Value
+	// Once a call's only attempt has been answered, no connection points to it.
+	if result.Items != nil && !c.resent {
+		*c = call{waiter: w, ops: ops[:0]}
+		t.router.spareCalls.Put(c)
 	}
 	return err
 }

@@ -63,7 +63,8 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 }
 
 // Scan reads one page of the keys that start with prefix, in order. If the
-// Result has More, pass its last key to [After] for the next page.
+// Result has More, pass its last key to [After] for the next page. The prefix
+// must hold a whole {tag}, unless the scan is [AcrossTags].
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
 	const maxSetbacks = 200                   // A new leader, or a write among the keys that were skipped, makes a scan start over.
 	const setbackPause = 5 * time.Millisecond // The range may be keeping its places for other scans, for up to half a second.
@@ -110,6 +111,9 @@ func (t *Table) ScanAll(ctx context.Context, prefix string, opts ...Option) iter
 			}
 			if !page.More {
 				return
+			}
+			if page.Cursor != "" {
+				after = AcrossTags(page.Cursor)
 			}
 		}
 	}

@@ -78,7 +78,10 @@ type tableState struct {
 	router *router
 	queues [requestKinds]atomic.Pointer[queueList] // Nil until there is a call of that kind.
 
+	trimFrom keyspace.Position // See trimRoutes.
+
 	spanLookedUpAt map[spanInCell]time.Time
+	inventory      *wire.Inventory // Of the table of an inventory's carts, once a node has been asked for it.
 }
 
 // A spanInCell names a cell's copy of the span that starts at a position.
@@ -128,6 +131,12 @@ func (t *tableState) targets(kind requestKind, within keyspace.Bounds) iter.Seq[
 			}
 		}
 	}
+}
+
+func (t *tableState) targetAt(kind requestKind, p keyspace.Position) (found target) {
+	for found = range t.targets(kind, keyspace.Bounds{First: p, Last: p}) {
+	}
+	return found
 }
 
 func (t *tableState) allQueues(yield func(*rangeQueue) bool) {
@@ -190,19 +199,23 @@ func (t *tableState) learn(from *cellState, routes *wire.Routes, now time.Time) 
 	if !t.mayUse(from) {
 		return
 	}
+	t.learnInventory(routes.Inventory)
 	for _, route := range routes.Ranges {
 		if t.mayHaveGoneBack(from, route, now) {
-			t.routesOf(place{from, route.Bounds.Table}).Forget(route.Bounds.First, route.Bounds.Last)
+			t.forget(place{from, route.Bounds.Table}, route.Bounds.First, route.Bounds.Last)
 		}
 	}
 	spans := spansOf(routes, t.router.nodes)
 	for i := range spans {
 		t.router.watermarks.learn(t.name, &spans[i])
 	}
-	bounds, changed := t.merge(from, spans, routes.Ranges)
-	if !changed {
-		return
+	if bounds, changed := t.merge(from, spans, routes.Ranges); changed {
+		t.followRoutes(bounds, now)
 	}
+}
+
+// followRoutes replaces the queues whose routes have changed within some bounds.
+func (t *tableState) followRoutes(bounds keyspace.Bounds, now time.Time) {
 	for kind := range requestKinds {
 		if t.queues[kind].Load() != nil {
 			t.replaceQueues(kind, bounds, now)
@@ -254,13 +267,20 @@ func (q *rangeQueue) hasFailedFor(d time.Duration, now time.Time) bool {
 }
 
 // replaceQueues gives each target within some bounds a new queue, unless the target has not changed. It then retires
-// the old queues, and moves their calls to the new ones. Elections, splits and moves between cells all work this way.
+// the old queues, and moves their calls to the new ones. Elections, splits, merges and moves between cells work this way.
 //
 // The new queues are locked from before they are published until the old ones have been emptied into them, so that
 // nobody sees a queue that lacks some of its calls.
 func (t *tableState) replaceQueues(kind requestKind, changed keyspace.Bounds, now time.Time) {
 	old := *t.queues[kind].Load()
 	first, last := old.index(changed.First), old.index(changed.Last)
+	// A target may reach beyond the change, if stretches have been joined.
+	for t.targetAt(kind, old[first].First).First < old[first].First {
+		first--
+	}
+	for t.targetAt(kind, old[last].Last).Last > old[last].Last {
+		last++
+	}
 	var replacements, created queueList
 	for next := range t.targets(kind, keyspace.Bounds{First: old[first].First, Last: old[last].Last}) {
 		previous := old.find(next.First)
@@ -341,6 +361,9 @@ func (q *rangeQueue) inherit(old *rangeQueue, now time.Time) {
 	}
 	if !q.sameBounds(&old.target) {
 		q.watch.newBounds()
+		if !q.Known() && q.span.known() { // The answer was about other keys, so there is no reason to wait before asking.
+			q.watch = leaderWatch{progressAt: now}
+		}
 	}
 	if q.leader != nil && old.Known() && !q.sameLeader(old) {
 		q.leader.tookOver(now)

@@ -19,15 +19,17 @@ func reasonNoTable(name string) reason {
 	return reason{code: kv.UnknownTable.String(), message: fmt.Sprintf("there is no table %q", name)}
 }
 
-// rejectIfUnknown ends the table's calls as invalid, if no node has described the table. None of them has been sent.
+// rejectIfUnknown ends the table's calls as invalid, but for those with an attempt that is unanswered. A table that a
+// node has described has been dropped since, which in a fleet is believed only of a fresh answer.
 func (t *tableState) rejectIfUnknown(l *lookup, why reason, now time.Time, done *completions) {
-	if t.known() {
+	const seedsAndOneCell = 2
+	if t.known() && !l.locate.Fresh && len(t.router.nodes.cells) > seedsAndOneCell {
 		return
 	}
 	for q := range t.allQueues {
 		q.mu.Lock()
-		for c := range q.unsent.all {
-			if l.sentAfter(c) {
+		for c := range q.calls {
+			if l.sentAfter(c) && c.attempts.open == 0 {
 				q.end(completion{call: c, outcome: ErrInvalid, why: why}, done)
 			}
 		}
@@ -42,8 +44,9 @@ func (t *tableState) endUnserved(from *cellState, l *lookup, now time.Time, done
 	switch {
 	case !l.locate.Fresh:
 	case t.onlyCell != "" && nodes.cellNamed(t.onlyCell) == nodes.seeds:
-		why := reason{code: codeUnknownCell, message: fmt.Sprintf("the fleet has no cell %q", t.onlyCell)}
-		t.rejectIfUnknown(l, why, now, done)
+		if !t.known() {
+			t.rejectIfUnknown(l, reason{code: codeUnknownCell, message: fmt.Sprintf("the fleet has no cell %q", t.onlyCell)}, now, done)
+		}
 	case t.mayUse(from):
 		asked := l.locate.Bounds(0)
 		for q := range t.allQueues {

@@ -32,10 +32,13 @@ type layer struct {
 
 // The layers, from the top down.
 var layers = []layer{
-	{name: "commands", packages: "/cmd", imports: "certificates tools wiring tasks faults listeners backups core client operations cell protocol values"},
-	{name: "tools", packages: "lab/localfleet lab/workload/checkout lab/workload/overload lab/drill lab/check/history jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "builds certificates examples tasks faults backups client operations cell protocol values"},
+	{name: "commands", packages: "/cmd", imports: "deployment certificates transfers tools wiring tasks faults listeners backups core client operations cell protocol values"},
+	{name: "tools", packages: "lab/localfleet lab/testimage lab/workload/checkout lab/workload/carts lab/workload/overload lab/workload/callers lab/drill lab/check/history lab/check/feedcheck jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "deployment builds certificates examples tasks faults backups client operations cell protocol values"},
+	{name: "transfers", packages: "transfer", imports: "client values"},
+	{name: "deployment", packages: "deploy", imports: "certificates files core operations cell protocol"},
 	{name: "released data", packages: "lab/released", imports: "tools faults core client cell protocol values"},
 	{name: "soak test", packages: "lab/soak"},
+	{name: "benchmarks of streams", packages: "lab/streambench"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
 	{name: "models", packages: "lab/restoremodel lab/inventorymodel lab/statesearch"},
 	{name: "simulation of inventories", packages: "lab/inventorysim"},
@@ -44,22 +47,29 @@ var layers = []layer{
 	{name: "builds", packages: "lab/gocmd"},
 	{name: "simulated time for tests", packages: "lab/bubble"},
 	{name: "expectations", packages: "lab/knownbug"},
+	{name: "pinned formats", packages: "lab/golden", imports: "values"},
 	{name: "examples", packages: "/examples", imports: "client"},
 	{name: "test cells", packages: "lab/testcell", imports: "wiring listeners operations"},
 	{name: "wiring", packages: "server/node", imports: "certificates files tasks faults listeners backups core client operations cell protocol values"},
-	{name: "tasks", packages: "platform/proc jobs/runner", imports: "operations cell"},
+	{name: "tasks", packages: "platform/proc jobs/runner jobs/image", imports: "operations cell protocol"},
 	{name: "faults", packages: "lab/fault", imports: "protocol"},
-	{name: "listeners", packages: "server/console platform/rangeclient auth/auditlog server/gateway server/forwarded platform/gossip server/monitoring/health control/membership server/monitoring/metrics server/adminserver server/redis server/clientconn replication/transport auth/credentials", imports: "backups certificates files core client operations cell protocol values"},
+	{name: "listeners", packages: "server/console server/discovery server/routeserver platform/rangeclient auth/auditlog server/gateway server/forwarded platform/gossip server/monitoring/health control/membership server/monitoring/metrics server/adminserver server/redis server/clientconn replication/transport auth/credentials", imports: "backups certificates files core client operations cell protocol values"},
 	{name: "certificates", packages: "auth/ca", imports: "files core protocol"},
 	{name: "files", packages: "platform/atomicfile storage/reserve"},
 	{name: "backups", packages: "multicell/backup", imports: "core operations values"},
+<<<<<<< HEAD
 	{name: "core", packages: "auth/access replication/admission platform/actor replication/consistency replication/celltime jobs/scheduler/engine jobs/scheduler jobs/nodeagent multicell/directory multicell/spanmanager server/actorhost multicell/stream storage/eval control/capacity replication/multiraft replication/liveness jobs/loan replication/message jobs/fence control/placement storage/raftlog storage/durable storage/checkpoint replication/rejoin replication/sickness replication/replica replication/snapshot control/controller storage/store",
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	{name: "core", packages: "auth/access replication/admission platform/actor replication/consistency replication/celltime jobs/scheduler/engine jobs/scheduler jobs/nodeagent multicell/directory multicell/spanmanager server/actorhost multicell/stream storage/eval control/capacity replication/multiraft replication/liveness jobs/loan replication/message jobs/fence control/placement storage/raftlog storage/checkpoint replication/rejoin replication/sickness replication/replica replication/snapshot control/controller storage/store",
+=======
+	{name: "core", packages: "auth/access replication/admission replication/rounds platform/actor replication/consistency replication/celltime jobs/scheduler/engine jobs/scheduler jobs/nodeagent multicell/directory multicell/failoverpolicy multicell/mapsync multicell/shardkeeper multicell/spanmanager server/actorhost multicell/stream multicell/backfill storage/eval control/capacity replication/multiraft replication/liveness jobs/loan replication/message jobs/fence control/placement storage/raftlog storage/checkpoint replication/rejoin replication/sickness replication/replica replication/snapshot control/controller control/reportdiff control/upgrade storage/store",
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		imports: "operations cell protocol values", pure: true},
 	{name: "client", packages: "/client /api", imports: "protocol values"},
-	{name: "operations", packages: "platform/adminapi", imports: "cell protocol"},
+	{name: "operations", packages: "platform/adminapi", imports: "cell protocol values"},
 	{name: "cell", packages: "model/cell model/fleet model/job", imports: "values", pure: true},
-	{name: "protocol", packages: "platform/fairshare platform/pacing platform/routecache platform/wire", imports: "values"},
-	{name: "values", packages: "model/bytesize model/codec model/inventory model/jsonyaml model/keyspace model/kv model/stats platform/pathdelay", pure: true},
+	{name: "protocol", packages: "platform/fairshare platform/pacing platform/poller platform/routecache platform/wire", imports: "values"},
+	{name: "values", packages: "model/bytesize model/changefeed model/codec model/inventory model/jsonyaml model/keyspace model/kv model/release model/sharedtable model/stats platform/pathdelay", pure: true},
 }
 
 // impure lists the packages and functions that a pure package may not use.

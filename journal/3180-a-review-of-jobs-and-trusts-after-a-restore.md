@@ -48,4 +48,4 @@ On real processes:
 ## What is left
 
 A node that is down can be removed whatever it holds, since nothing is known of it.
-A checkpoint of a range's voters lists nothing while those voters still serve it, so an operator should not forget one before an adoption has ended.
+A checkpoint of a range's voters lists nothing while those voters still serve it, so `--forget` could delete it unlisted as an adoption ended. The node now refuses that if its replica yields, or has entered another trust epoch since the list began. To refuse for as long as the replica is unchanged would keep the checkpoint of an expired adoption for ever.

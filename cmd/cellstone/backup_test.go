@@ -64,7 +64,7 @@ func codeOf(err error) string {
 // backUp waits out the cut of an earlier backup, which a slow machine may not have let it release.
 func backUp(ctx context.Context, fleet backup.Fleet, dir string) error {
 	for deadline := time.Now().Add(fleettest.Patience); ; time.Sleep(time.Second) {
-		_, err := backup.Create(ctx, fleet, dir, backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+		_, err := backup.Create(ctx, fleet, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
 		if codeOf(err) != backup.CodeRunning || time.Now().After(deadline) {
 			return err
 		}

@@ -67,6 +67,14 @@ func TestFailOverSalvageAndFailBack(t *testing.T) {
 		t.Fatalf("the spans went from %s to %s; %v", before, after, sh.text("status"))
 	}
 
+	// A new leader of the directory must wait for a whole lease, which leaves time to interrupt the failover.
+	for _, node := range sh.ok("status").object()["directory"].(object)["nodes"].([]any) {
+		if node := node.(object); node["leaders"] != 0.0 {
+			sh.ok("dev", "restart", node["name"].(string))
+			break
+		}
+	}
+
 	// The command dies, and then the whole directory. Its disks may be old copies, so it does not finish the failover.
 	first := sh.start("cell", "failover", "east-1", "--max-loss=1h")
 	sh.eventually("east-1 is fenced", func() bool { return strings.Contains(sh.ok("spans").stdout, "fenced") })

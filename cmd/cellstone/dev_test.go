@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/proc"
 	"github.com/cellstone/cellstone/internal/platform/proc/exithelper"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -55,7 +56,7 @@ func TestACellThatStandsAlone(t *testing.T) {
 	if r := remote.ok("status"); strings.Contains(r.stdout, `"pid"`) {
 		t.Errorf("want no pid from %v", r)
 	}
-	sh.ok("version").has(`{"protocol": %d, "client_protocol": %d}`, wire.NodeVersion, wire.ClientVersion)
+	sh.ok("version").has(`{"protocol": %d, "client_protocol": %d}`, int(release.Newest), wire.ClientVersion)
 }
 
 func TestDownLeavesOnlyTheData(t *testing.T) {
@@ -231,6 +232,7 @@ func TestDemo(t *testing.T) {
 	if o := r.object(); len(o["killed"].([]any)) != 2 || o["writes_per_s"].(float64) == 0 {
 		t.Errorf("want two deaths and some writes from %v", r)
 	}
+	r.has(`{"dead_cell": "east-1", "carts": {"correct": true}}`).says("All of east-1 just died")
 	expectNothingLeft()
 
 	demo := sh.start("demo", "--duration=1h", "--rate=200")

@@ -15,14 +15,14 @@ import (
 	"testing"
 )
 
-// unitRestarts applies systemd's rules to the unit in the guide, for a process that systemd did not ask to stop.
+// unitRestarts applies systemd's rules to our unit, for a process that systemd did not ask to stop.
 func unitRestarts(t *testing.T, ended *os.ProcessState) bool {
-	guide, err := os.ReadFile("../../docs/deploy.md")
+	unit, err := os.ReadFile("../../deploy/systemd/cellstone.service")
 	if err != nil {
 		t.Fatal(err)
 	}
 	setting := func(name string) string {
-		return string(regexp.MustCompile(`(?m)^` + name + `=(.*)$`).FindSubmatch(guide)[1])
+		return string(regexp.MustCompile(`(?m)^` + name + `=(.*)$`).FindSubmatch(unit)[1])
 	}
 	if slices.Contains(strings.Fields(setting("RestartPreventExitStatus")), strconv.Itoa(ended.ExitCode())) {
 		return false

@@ -66,7 +66,8 @@ func testService(sh shell) {
 	run := func(command string) reply {
 		return sh.ok("job", "run", "--name=web", "--service", "--count=2", "--cpu=3", "--port=http", "--", "sh", "-c", command)
 	}
-	run("echo $CELLSTONE_TOKEN > " + token + ".$CELLSTONE_LEASE_EPOCH; mv " + token + ".$CELLSTONE_LEASE_EPOCH " + token + "; exec sleep 1000")
+	first := "echo $CELLSTONE_TOKEN > " + token + ".$CELLSTONE_LEASE_EPOCH; mv " + token + ".$CELLSTONE_LEASE_EPOCH " + token + "; exec sleep 1000"
+	run(first)
 	sh.ok("job", "wait", "web")
 	var credential []byte
 	sh.eventually("a task has left its token", func() bool { credential, _ = os.ReadFile(token); return len(credential) > 0 })
@@ -76,8 +77,14 @@ func testService(sh shell) {
 	sh.ok("job", "scale", "web", "3")
 	sh.eventually("a task says why it waits", func() bool { return strings.Contains(sh.ok("job", "status", "web").stdout, "2 short of CPU") })
 	good := sh.ok("job", "status", "web").object()["version"]
+	run(first).has(`{"change": "unchanged", "scaled_to": 3}`)
+
+	sh.ok("job", "scale", "web", "2")
 	run("exit 1").has(`{"change": "updated"}`)
-	sh.awaitJob("web", object{"updating": true, "tasks": []any{object{"exit_code": 1.0}, object{"healthy": true, "version": good}}})
+	sh.run("job", "wait", "web").exits(1).says("rolled back, because task 0 failed 3 times")
+	sh.awaitJob("web", object{"version": good, "tasks": []any{
+		object{"healthy": true, "version": good}, object{"healthy": true, "version": good, "failures": 0.0},
+	}})
 	sh.ok("job", "stop", "web").has(`{"state": "stopped"}`)
 }
 

@@ -25,6 +25,7 @@ func TestKeys(t *testing.T) {
 	sh.subtest("scan", scan)
 	sh.subtest("txn", txn)
 	sh.subtest("tables", tables)
+	sh.subtest("export and import", exportAndImport)
 	sh.subtest("bad input", badInput)
 	sh.subtest("malformed frames", malformedFrames)
 	sh.subtest("a folder that is not the node's", foreignFolder)

@@ -19,7 +19,7 @@ func TestTheExamplesRunAsTheyAreWritten(t *testing.T) {
 }
 
 func curlExample(sh shell) {
-	script, _ := section(sh.t, "../../README.md", "From other languages")
+	script, _ := section(sh.t, "../../docs/other-languages.md", "First calls")
 	sh.script(filepath.Dir(fleettest.Binary(sh.t)), script, func(out string) bool {
 		return strings.Contains(strings.ReplaceAll(out, " ", ""), `"applied":true,"value":"10"`) && strings.HasSuffix(out, "1\n7\n")
 	})
@@ -27,17 +27,29 @@ func curlExample(sh shell) {
 }
 
 func pythonExample(sh shell) {
+	sh, dir := sh.withPython()
+	script, want := section(sh.t, dir+"/README.md", "Run")
+	sh.script(dir, script, func(out string) bool { return out == want && want != "" })
+}
+
+func TestPythonIsAnnotatedAndPassesTheLinter(t *testing.T) {
+	ruff := filepath.Join(fleettest.PythonPath(t, "../../tools/requirements.txt"), "bin", "ruff")
+	if out, err := exec.Command(ruff, "check", "--no-cache", "--select=E,F,B,ANN", "--line-length=130", "../../examples", "testdata").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+// withPython returns a shell that can run the Python example, and the folder of a copy of it.
+func (sh shell) withPython() (_ shell, dir string) {
 	const example = "examples/python"
 	root := sh.t.TempDir() // It writes generated code beside itself.
-	for _, dir := range []string{"api", example} {
+	for _, dir := range []string{"api", "deploy/grpc", example} {
 		if err := os.CopyFS(filepath.Join(root, dir), os.DirFS("../../"+dir)); err != nil {
 			sh.t.Fatal(err)
 		}
 	}
-	dir := filepath.Join(root, example)
-	script, want := section(sh.t, dir+"/README.md", "Run")
-	sh = sh.withEnv("PYTHONPATH="+fleettest.PythonPath(sh.t, dir+"/requirements.txt"), "PATH="+filepath.Dir(fleettest.Binary(sh.t))+":"+os.Getenv("PATH"))
-	sh.script(dir, script, func(out string) bool { return out == want && want != "" })
+	dir = filepath.Join(root, example)
+	return sh.withEnv("PYTHONPATH="+fleettest.PythonPath(sh.t, dir+"/requirements.txt"), "PATH="+filepath.Dir(fleettest.Binary(sh.t))+":"+os.Getenv("PATH")), dir
 }
 
 // section returns the indented commands under a heading, and any fenced output.

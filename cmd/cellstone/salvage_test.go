@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/examples/checkout/shop"
+	"github.com/cellstone/cellstone/examples/saga"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 )
 
@@ -60,7 +60,7 @@ func (sh shell) openShop() string {
 	sh.must(err)
 	ctx, stop := context.WithCancel(sh.t.Context())
 	ended := make(chan error)
-	go func() { ended <- shop.Serve(ctx, listener, c.Table("default")) }()
+	go func() { ended <- saga.Serve(ctx, listener, c.Table("default")) }()
 	sh.t.Cleanup(func() {
 		stop()
 		<-ended

@@ -120,7 +120,7 @@ func (r *twoRegions) startCell(cell, region, host string, port, nodes int, flags
 	for i := range nodes {
 		name := fmt.Sprintf("%s-n%d", cell, i+1)
 		node := r.commandIn(region, append([]string{
-			"node", "run", "--name", name, "--cell", cell, "--region", region, "--domain", fmt.Sprint("rack-", i%3),
+			"node", "run", "--ranges-per-node=2", "--name", name, "--cell", cell, "--region", region, "--domain", fmt.Sprint("rack-", i%3),
 			"--listen", fmt.Sprintf("%s:%d", host, port+i), "--join", threeAddresses(host, port), "--data-dir", filepath.Join(r.dir, name),
 			"--insecure", "--node-secret", "a-long-node-secret-for-this-test", "--no-disk-reserve", "--no-cgroups",
 		}, flags...)...)

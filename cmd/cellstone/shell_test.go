@@ -35,7 +35,7 @@ func newShell(t *testing.T) shell { return shell{t: t, dir: fleettest.Dir(t)} }
 // alone, unless the flags ask for more.
 func newFleet(t *testing.T, flags ...string) shell {
 	sh := newShell(t)
-	sh.ok(append([]string{"dev", "up", "--detach", "--cells=1", "--netem=false"}, flags...)...)
+	sh.ok(append([]string{"dev", "up", "--detach", "--cells=1", "--netem=false", "--node-flag=--ranges-per-node=2"}, flags...)...)
 	return sh
 }
 

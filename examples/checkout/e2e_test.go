@@ -42,20 +42,22 @@ func TestTheJobFileRunsAShop(t *testing.T) {
 	if err := os.WriteFile(file, []byte(strings.NewReplacer("/usr/local/bin", dir, "count: 6", "count: 2").Replace(string(spec))), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	run(cellstone, "put", "{mug}/stock", "3", "--timeout=5m")
+	run(cellstone, "inventory", "create", "default", "--timeout=5m")
+	run(cellstone, "stock", "add", "mug", "--by=3", "--timeout=5m")
+	id := strings.TrimSpace(run(cellstone, "cart", "new", "--timeout=5m"))
 	run(cellstone, "job", "run", file, "--wait", "--timeout=5m")
 
 	err := adminapi.Retry(ctx, func(string) {}, func(context.Context) error {
 		addr, _, _ := strings.Cut(run(cellstone, "job", "lookup", "checkout", "--timeout=5m"), "\n")
-		return orderTwoMugs(ctx, addr)
+		return orderTwoMugs(ctx, addr, id)
 	})
-	if left := run(cellstone, "get", "{mug}/stock", "--timeout=5m"); err != nil || strings.TrimSpace(left) != "1" {
+	if left := run(cellstone, "stock", "get", "mug", "--timeout=5m"); err != nil || strings.TrimSpace(left) != "1" {
 		t.Errorf("%q mugs are left: %v", left, err)
 	}
 }
 
-func orderTwoMugs(ctx context.Context, addr string) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+addr+"/orders/1", strings.NewReader(`[{"item":"mug","quantity":2}]`))
+func orderTwoMugs(ctx context.Context, addr, id string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+addr+"/orders/"+id, strings.NewReader(`[{"item":"mug","quantity":2}]`))
 	if err != nil {
 		return err
 	}
@@ -64,7 +66,7 @@ func orderTwoMugs(ctx context.Context, addr string) error {
 		return err
 	}
 	defer resp.Body.Close()
-	if answer, _ := io.ReadAll(resp.Body); !strings.Contains(string(answer), `"confirmed"`) {
+	if answer, _ := io.ReadAll(resp.Body); !strings.Contains(string(answer), `"placed"`) {
 		return fmt.Errorf("%s: %s", resp.Status, answer)
 	}
 	return nil

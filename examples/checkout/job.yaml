@@ -6,7 +6,7 @@ count: 6
 spread: [cells, domains]
 command: [/usr/local/bin/checkout]
 tables:
-  write: [default] # Its tasks can use no other table, even if an admin submits it.
+  write: [default] # Its tasks can use no other inventory or table, even if an admin submits it.
 cpu: 3 # Most of a local node, so each copy has one to itself.
 memory: 512MiB
 ports: http

@@ -6,13 +6,14 @@ import (
 	"flag"
 	"log"
 	"net"
+	"net/http"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/examples/checkout/shop"
 )
 
 func main() {
@@ -37,7 +38,7 @@ func run(addrs []string, listen string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	defer stop()
 
-	// A task's token is its own, reaches only the tables in job.yaml, and ends with the task's lease.
+	// A task's token is its own, reaches only the inventory in job.yaml, and ends with the task's lease.
 	c, err := client.Dial(ctx, client.Config{Addrs: addrs, Token: os.Getenv("CELLSTONE_TOKEN")})
 	if err != nil {
 		return err
@@ -48,5 +49,11 @@ func run(addrs []string, listen string) error {
 		return err
 	}
 	log.Printf("taking orders at http://%s/orders/", listener.Addr())
-	return shop.Serve(ctx, listener, c.Table("default"))
+	server := http.Server{Handler: shop(c.Inventory(client.DefaultInventory)), ReadTimeout: 30 * time.Second}
+	finished := make(chan error, 1)
+	context.AfterFunc(ctx, func() { finished <- server.Shutdown(context.Background()) })
+	if err := server.Serve(listener); err != http.ErrServerClosed {
+		return err
+	}
+	return <-finished
 }

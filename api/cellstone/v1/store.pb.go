@@ -1152,14 +1152,18 @@ func (x *AddResponse) GetStandby() *Standby {
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// It must hold a whole {tag}.
+	// It must hold a whole {tag}, unless all is set.
 	Prefix      string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	PrefixBytes []byte `protobuf:"bytes,3,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
 	// The last key of the page before.
 	After      string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	AfterBytes []byte `protobuf:"bytes,5,opt,name=after_bytes,json=afterBytes,proto3" json:"after_bytes,omitempty"`
 	// The most keys in the page: up to 1000, and 100 if unset.
-	Limit         int32                `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit int32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List the keys of every tag, in every cell, in no promised order. A page can be empty before the end.
+	All bool `protobuf:"varint,7,opt,name=all,proto3" json:"all,omitempty"`
+	// With all: the cursor of the page before, in place of after.
+	Cursor        string               `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Remote        bool                 `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
 	MaxLag        *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
 	MinWatermark  int64                `protobuf:"varint,17,opt,name=min_watermark,json=minWatermark,proto3" json:"min_watermark,omitempty"`
@@ -1240,6 +1244,20 @@ func (x *ScanRequest) GetLimit() int32 {
 	return 0
 }
 
+func (x *ScanRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 func (x *ScanRequest) GetRemote() bool {
 	if x != nil {
 		return x.Remote
@@ -1271,8 +1289,18 @@ func (x *ScanRequest) GetCell() string {
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+<<<<<<< HEAD
 	// There may be keys after this page, even if it is short. Each page is a read of its own.
 	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	// There are keys after this page.
+	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+=======
+	// There are keys after this page.
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// With all and more: where the next page starts.
+	Cursor        *string  `protobuf:"bytes,3,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
@@ -1322,6 +1350,13 @@ func (x *ScanResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ScanResponse) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
+	}
+	return ""
 }
 
 func (x *ScanResponse) GetCell() string {
@@ -1865,7 +1900,7 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
-	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xb0\x02\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xda\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
@@ -1873,17 +1908,21 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x1f\n" +
 	"\vafter_bytes\x18\x05 \x01(\fR\n" +
 	"afterBytes\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12\x16\n" +
+	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12\x10\n" +
+	"\x03all\x18\a \x01(\bR\x03all\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\tR\x06cursor\x12\x16\n" +
 	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
 	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12#\n" +
 	"\rmin_watermark\x18\x11 \x01(\x03R\fminWatermark\x12\x12\n" +
-	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xa7\x01\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xcf\x01\n" +
 	"\fScanResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.cellstone.v1.ItemR\x05items\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1b\n" +
+	"\x06cursor\x18\x03 \x01(\tH\x00R\x06cursor\x88\x01\x01\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
-	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"m\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandbyB\t\n" +
+	"\a_cursor\"m\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x03 \x01(\fR\bkeyBytes\x125\n" +
@@ -2021,6 +2060,7 @@ func file_cellstone_v1_store_proto_init() {
 	file_cellstone_v1_store_proto_msgTypes[6].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[12].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[14].OneofWrappers = []any{
 		(*Op_Get)(nil),
 		(*Op_Check)(nil),

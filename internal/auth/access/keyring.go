@@ -19,6 +19,7 @@ type Keyring struct {
 	Removals []Removal `json:"removals,omitempty"` // Of nodes and cells, in order of name.
 	Jobs     []Removal `json:"jobs,omitempty"`     // Likewise.
 	Signers  []Signer  `json:"signers,omitempty"`  // In order of node.
+	Secrets  []Secret  `json:"secrets,omitempty"`  // In order of name.
 }
 
 // A Removal shuts out the certificates that a node or a cell has had so far, or the tokens of a job's tasks.
@@ -43,6 +44,7 @@ func (k Keyring) Merge(other Keyring) Keyring {
 		Removals: union(k.Removals, other.Removals, byName, byName),
 		Jobs:     union(k.Jobs, other.Jobs, byName, byName),
 		Signers:  union(k.Signers, other.Signers, byNode, latestFirst),
+		Secrets:  union(k.Secrets, other.Secrets, bySecretName, lastChangedFirst),
 	}
 }
 
@@ -106,6 +108,7 @@ func (k Keyring) Since(old Keyring) Keyring {
 		Removals: changed(k.Removals, old.Removals, byName, byName),
 		Jobs:     changed(k.Jobs, old.Jobs, byName, byName),
 		Signers:  changed(k.Signers, old.Signers, byNode, latestFirst),
+		Secrets:  changed(k.Secrets, old.Secrets, bySecretName, lastChangedFirst),
 	}
 }
 
@@ -125,7 +128,9 @@ func (k Keyring) WithoutExpired(before time.Time) Keyring {
 }
 
 // Empty reports whether the keyring holds nothing.
-func (k Keyring) Empty() bool { return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers) == 0 }
+func (k Keyring) Empty() bool {
+	return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers)+len(k.Secrets) == 0
+}
 
 // Digest tells two keyrings apart without sending either.
 func (k Keyring) Digest() string {

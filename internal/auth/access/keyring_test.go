@@ -20,8 +20,11 @@ func keyrings() *rapid.Generator[Keyring] {
 	signers := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Signer {
 		return Signer{name.Draw(t, "node"), name.Draw(t, "addr"), moment.Draw(t, "since"), rapid.IntRange(0, 1).Draw(t, "generation")}
 	}))
+	secrets := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Secret {
+		return Secret{Name: name.Draw(t, "secret"), Changed: moment.Draw(t, "changed"), Sealed: rapid.SampledFrom([][]byte{nil, {1}, {2}}).Draw(t, "sealed")}
+	}))
 	return rapid.Custom(func(t *rapid.T) Keyring {
-		return Keyring{}.Merge(Keyring{tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers")})
+		return Keyring{}.Merge(Keyring{tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers"), secrets.Draw(t, "secrets")})
 	})
 }
 

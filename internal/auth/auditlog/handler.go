@@ -21,8 +21,8 @@ const (
 	maxDetail  = 256
 )
 
-// noise lists the fields of requests that would tell a reader nothing.
-var noise = []string{"hash", "key", "request_id"}
+// noise lists the fields of requests that would tell a reader nothing, or that a mistaken request could put a secret in.
+var noise = []string{"hash", "key", "request_id", "value", "base64"}
 
 var errSecretAsName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a secret was given in place of a name").
 	Advise("Give the name. `cellstone token list` shows the names and IDs of tokens.")

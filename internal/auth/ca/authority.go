@@ -57,6 +57,12 @@ func New(now time.Time) (*Authority, error) {
 // Pin returns the authority's hash.
 func (a *Authority) Pin() wire.Pin { return wire.PinOf(a.cert) }
 
+// KeyMaterial returns the private key, from which other keys can be derived.
+func (a *Authority) KeyMaterial() []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(a.key) // It was made or parsed by the same package.
+	return der
+}
+
 // A Request asks for a certificate.
 type Request struct {
 	Node  string   `json:"node"`  // As in an access.Identity.

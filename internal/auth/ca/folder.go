@@ -97,3 +97,20 @@ func FirstTokens(dir string, now time.Time) ([]access.Record, error) {
 	}
 	return slices.DeleteFunc(file.Tokens, func(r access.Record) bool { return now.Sub(r.Created) > FirstTokensLast }), nil
 }
+
+// Copy copies an authority's folder for a signer. Only its owner can read the copy.
+func Copy(from, to string) error {
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{CertFile, KeyFile, tokensFile} {
+		text, err := os.ReadFile(filepath.Join(from, name))
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(filepath.Join(to, name), text, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}

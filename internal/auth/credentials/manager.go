@@ -87,9 +87,16 @@ type Manager struct {
 
 	changing sync.Mutex // Keeps two requests from taking one name.
 
+<<<<<<< HEAD
 	// deciding is held from the check for a last admin to the revocation, and while the keyring is read for another node.
 	// So an answer shows every revocation that was decided without the news in its question. No holder waits for the disk.
 	deciding sync.Mutex
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	secretsKey atomic.Pointer[access.SecretsKey] // Nil until it is known.
+
+	handshakes handshakeGate
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 var _ access.Gate = (*Manager)(nil)
@@ -108,6 +115,7 @@ func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Manager, err error) 
 		}
 		w.dial = w.mutualDial()
 	}
+	w.deriveSecretsKey()
 	w.caller = gossip.NewCaller(w.dial, cfg.NodeSecret).Within(cfg.Member)
 	return w, nil
 }
@@ -125,6 +133,7 @@ func (w *Manager) Run(ctx context.Context) error {
 	})
 	if w.SpeaksTLS() {
 		group.Go(func() error { return every(ctx, w.renew) })
+		group.Go(func() error { return every(ctx, w.keepSecretsKey) })
 		group.Go(func() error { return w.askForTime(ctx) })
 	}
 	return group.Wait()

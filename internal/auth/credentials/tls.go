@@ -21,7 +21,16 @@ var ErrRemoved = errors.New("that node was removed from the fleet")
 
 // Accept shakes hands with a client or a node. It returns the caller's grant if that is a node.
 func (w *Manager) Accept(ctx context.Context, raw net.Conn) (net.Conn, *access.Grant, error) {
-	conn, err := wire.Accept(ctx, raw, &tls.Config{GetConfigForClient: w.serverConfig})
+	gated := &gatedConn{Conn: raw}
+	defer gated.endTurn()
+	conn, err := wire.Accept(ctx, gated, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		if hello.ServerName != asNode {
+			if gated.leave, err = w.handshakes.enter(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return w.serverConfig(hello)
+	}})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -43,6 +43,10 @@ func (w *Manager) Handle(mux *http.ServeMux) {
 		adminapi.MethodRevokeTasks.Serve(w.revokeTasks),
 		adminapi.MethodRevokeNode.Serve(w.revokeNode),
 		adminapi.MethodTokens.Serve(w.listTokens),
+		adminapi.MethodPutSecret.Serve(w.putSecret),
+		adminapi.MethodDeleteSecret.Serve(w.deleteSecret),
+		adminapi.MethodSecrets.Serve(w.listSecrets),
+		methodSecretsKey.Serve(w.giveSecretsKey),
 		MethodCertify.Serve(w.certify),
 		MethodTell.ServeUpTo(gossip.MaxMessageSize, w.hear),
 	)

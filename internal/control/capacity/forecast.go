@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -55,7 +56,8 @@ func newView(m *fleet.Map, status adminapi.Status) *view {
 func width(s fleet.Span) float64 { return float64(s.Last-s.First) + 1 }
 
 // rateSpans shares out each copy's load. Keys are hashed, so a span whose home does
-// not answer is likely as busy, for its width, as the rest of its table.
+// not answer is likely as busy, for its width, as the rest of its table. Its carts are the exception: their
+// shoppers have gone to other cells already, and are in those cells' own load.
 func (v *view) rateSpans() {
 	copyWidth, tableWidth, tableRate := map[fleet.Copy]float64{}, map[string]float64{}, map[string]float64{}
 	for _, s := range v.spans {
@@ -68,7 +70,7 @@ func (v *view) rateSpans() {
 		}
 	}
 	for _, s := range v.spans {
-		if v.loads[s.Home.Cell] == nil {
+		if _, part, _ := inventory.SplitTableName(s.Table); v.loads[s.Home.Cell] == nil && part != inventory.Carts {
 			v.rates[s.ID] = tableRate[s.Table] * width(s) / max(tableWidth[s.Table], 1)
 		}
 	}
@@ -112,7 +114,7 @@ func newHome(h adminapi.NewHome, load *adminapi.Load) adminapi.NewHome {
 	}
 	switch h.Own, h.Capacity = load.RequestsPerS, load.CapacityPerS; {
 	case load.Refusing, load.Reached && h.Own+h.Adopts > h.Capacity:
-		h.Room = adminapi.NoRoom
+		h.Room, h.Stale = adminapi.NoRoom, load.Stale && !load.Refusing
 	case h.Own+h.Adopts <= h.Capacity:
 		h.Room = adminapi.Fits
 	}
@@ -169,4 +171,16 @@ func worstNewHome(f *adminapi.Forecast, among adminapi.Room) (_ adminapi.NewHome
 	return slices.MaxFunc(newHomes, func(a, b adminapi.NewHome) int {
 		return cmp.Compare(a.Own+a.Adopts-a.Capacity, b.Own+b.Adopts-b.Capacity)
 	}), true
+}
+
+// RoomForData judges only what a failover itself would add to the other cells: requests, and new standbys. Stranded spans
+// are down, and tasks do not run, whether or not their cell is failed over. A stale limit is no reason to leave a cell's keys down.
+func RoomForData(f adminapi.Forecast) (_ adminapi.Room, why string) {
+	f.Stranded, f.Pools, f.NewHomes = 0, nil, slices.Clone(f.NewHomes)
+	for i, h := range f.NewHomes {
+		if h.Stale {
+			f.NewHomes[i].Room = adminapi.Unproven
+		}
+	}
+	return judge(&f)
 }

@@ -2,8 +2,8 @@
 // room for the load of a cell or a region that was lost.
 //
 // Each node has a Gauge, each cell's controller an Estimate, and whoever puts a status
-// together calls Forecast. It is all advice: nothing is decided from it, and none
-// of it is stored.
+// together calls Forecast. Only the standing order to fail over decides anything from it,
+// and none of it is stored.
 package capacity
 
 import (

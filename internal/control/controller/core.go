@@ -10,7 +10,6 @@ package controller
 
 import (
 	"log/slog"
-	"reflect"
 	"slices"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // A Core is one controller's mind. Its caller passes on every Report, calls Step at
@@ -34,18 +34,36 @@ type Core struct {
 	capacity capacity.Estimate
 
 	reports map[cell.NodeID]*Report // The latest that has a status report.
+	holders holders
 	plan    placement.Plan
 	orders  map[cell.NodeID][]cell.Order
 	deltas  map[uint64]*cell.Delta // To the present version, by the version that they start from.
 	stamp   cell.Stamp             // Of the version that News was last asked for.
 
+	stage release.Stage // The furthest that any node has reported. Their disks are its record.
+
 	hearings map[cell.NodeID]hearing // Of the nodes in reports.
 
+<<<<<<< HEAD
 	present map[cell.NodeID]bool // The results of isPresent. Only an inspection's copy of the Core has them.
 
 	floors      idFloors
 	kept        map[cell.NodeID]keptWrites
 	latestTrust cell.TrustEpoch // Of the map.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// even says that a plan of a large cell has found nothing left to order, and that nothing has changed since.
+	even bool
+
+	// presence remembers the answers of isPresent while a status is being made, and is nil otherwise.
+	presence map[cell.NodeID]bool
+
+	examinesAll bool // Tests set it, to check that findTroubled hides no problem.
+
+	// Memory that is used again, since a full cell would otherwise allocate 200 MB a second.
+	spareBuffer          []cell.ReplicaStatusReport
+	planView, statusView placement.View
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	cellTimeOffset time.Duration // See SetCellTime.
 
@@ -53,6 +71,7 @@ type Core struct {
 	lastJoin   time.Time
 	lastChange time.Time // Of the map or the plan.
 	lastCommit time.Time
+	lastPlan   time.Time
 }
 
 // NewCore returns the Core of a controller that has just read the map.
@@ -66,6 +85,7 @@ func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logg
 		ranges:  newWatches(m, policy),
 		planner: placement.NewPlanner(policy),
 		reports: map[cell.NodeID]*Report{},
+		holders: holders{},
 		deltas:  map[uint64]*cell.Delta{},
 		opened:  now, lastJoin: now, lastChange: now,
 
@@ -82,12 +102,25 @@ func (c *Core) Map() *cell.Map { return c.m }
 
 // Step decides what to order, and returns the next change to the map, if any.
 func (c *Core) Step(now time.Time) *cell.Delta {
+	p := c.beginStep(now)
+	p.run()
+	return c.finishStep(now, p)
+}
+
+func (c *Core) beginStep(now time.Time) *planning {
 	c.health.wake(now, c.m)
 	c.health.review(now, c.date(now), c.m, c.log)
-	view := c.view(now)
+	return c.beginPlanning(now)
+}
+
+func (c *Core) finishStep(now time.Time, p *planning) *cell.Delta {
+	c.health.wake(now, c.m)
 	if c.health.informed(now) {
 		c.capacity.Note(now, c.uses(now))
-		c.adopt(now, view, c.planner.Plan(now, view))
+		if p != nil {
+			c.even = p.even
+			c.adopt(now, p.view, p.plan)
+		}
 		c.takeBackLostMoves(now)
 		c.noteSplitsThatTheMapMissed()
 		c.noteSplitsThatOffersShow(now)
@@ -108,7 +141,7 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 		d.Rows.Ledger.LastRange = c.lastRangeID() + idsPerGrant
 		return d
 	}
-	return c.firstTable(now, view)
+	return c.firstTable(now)
 }
 
 // A split's range ID is committed before it is ordered, or a later controller
@@ -128,21 +161,38 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	}
 	for _, removal := range d.Rows.Removed {
 		c.health.forget(removal.Node)
+		c.holders.replace(removal.Node, c.reports[removal.Node], nil)
 		delete(c.reports, removal.Node)
 		delete(c.hearings, removal.Node)
 		delete(c.kept, removal.Node)
 	}
 	c.ranges.commit(d)
 	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now
+<<<<<<< HEAD
 	c.latestTrust = c.m.LatestTrustEpoch()
 	if after.Holdings != 0 {
 		c.ranges.forget(c.m)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if after.Holdings != 0 {
+		c.ranges.forget(c.m)
+=======
+	if len(d.Rows.Tables)+len(d.Rows.Ranges) > 0 || len(c.m.Ranges) != len(c.ranges.mapped) {
+		c.ranges.follow(c.m)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
+	c.even = false
 	clear(c.deltas)
 }
 
-func (c *Core) view(now time.Time) placement.View {
-	v := placement.View{Tables: c.m.Tables, Nodes: make([]placement.Node, len(c.m.Nodes)), Ranges: make([]placement.Range, len(c.m.Ranges))}
+func (c *Core) view(now time.Time) (v placement.View) {
+	c.fillView(now, &v)
+	return v
+}
+
+// fillView is view, in the memory of an earlier one.
+func (c *Core) fillView(now time.Time, v *placement.View) {
+	ranges := slices.Grow(v.Ranges[:0], len(c.m.Ranges))[:len(c.m.Ranges)]
+	*v = placement.View{Tables: c.m.Tables, Nodes: make([]placement.Node, len(c.m.Nodes)), Ranges: ranges}
 	v.Directory = c.m.Name == fleet.DirectoryCell
 	partsInTheWay := c.partsInTheWay(now)
 	for i, n := range c.m.Nodes {
@@ -151,6 +201,8 @@ func (c *Core) view(now time.Time) placement.View {
 		if r := c.reports[n.ID]; r != nil && node.Health.Live() {
 			node.Maintained = resting && !r.Leaving && !r.StatusReport.Unfit
 			node.Resting = resting || r.Leaving || r.StatusReport.Unfit
+			node.HalfSteady = now.Sub(c.health.pulses[n.ID].faltered) >= c.health.policy.SteadyAfter/2
+			node.Refusing = c.health.pulses[n.ID].refusingReports >= 2
 			node.DiskFull = r.StatusReport.DiskFull
 			node.Room = r.StatusReport.Use.Room()
 			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, partsInTheWay[n.ID], c.formerVotersInTheWay(&r.StatusReport))
@@ -162,11 +214,10 @@ func (c *Core) view(now time.Time) placement.View {
 		}
 		v.Nodes[i] = node
 	}
-	for i := range c.m.Ranges {
-		v.Ranges[i] = c.ranges.view(now, c.m.Ranges[i].Range, c.health)
+	for i, w := range c.ranges.mapped {
+		v.Ranges[i] = c.ranges.view(now, w, c.m.Ranges[i].Range, c.health)
 		v.Ranges[i].Cut = c.cutLinks(now, c.m.Ranges[i].Range)
 	}
-	return v
 }
 
 // cutLinks returns the links between a range's live voters and its learners that do not work, in either direction.
@@ -204,37 +255,4 @@ func (c *Core) failedPerS(now time.Time) (failed int) {
 		}
 	}
 	return failed
-}
-
-// adopt addresses a plan's orders to the ranges' leaders.
-func (c *Core) adopt(now time.Time, view placement.View, plan placement.Plan) {
-	earlier := make(map[cell.RangeID]cell.Order, len(c.plan.Orders))
-	for _, order := range c.plan.Orders {
-		earlier[order.Range] = order
-	}
-	c.plan, c.orders = plan, map[cell.NodeID][]cell.Order{}
-	orders := plan.Orders
-	for i := 0; len(orders) > 0; i++ {
-		rng, order := &view.Ranges[i], orders[0]
-		if rng.ID != order.Range {
-			continue
-		}
-		c.orders[rng.Leader], orders = append(c.orders[rng.Leader], order), orders[1:]
-		repeat := earlier[order.Range]
-		if repeat.Generation = order.Generation; !reflect.DeepEqual(repeat, order) {
-			c.logOrder(order)
-			c.lastChange = now
-		}
-	}
-}
-
-func (c *Core) logOrder(order cell.Order) {
-	switch {
-	case order.Split != nil:
-		c.log.Info("splitting a range", "range", order.Range, "right", order.Split.Right)
-	case order.Lead != 0:
-		c.log.Info("moving a leader", "range", order.Range, "to", c.name(order.Lead))
-	default:
-		c.log.Info("moving a range", "range", order.Range, "to", c.names(order.Voters), "repair", order.Repair)
-	}
 }

@@ -29,7 +29,7 @@ func settledWorld(tb testing.TB, nodes, domains int, policy placement.Policy) *w
 }
 
 func TestDeposedControllerCannotWrite(t *testing.T) {
-	w := settledWorld(t, 6, 3, placement.Policy{})
+	w := settledWorld(t, 6, 3, placement.Policy{RangesPerNode: 2})
 	old := w.core
 	w.model.Range(cell.GroupRange).Term++ // Its node leads again, so only the condition stands in its way.
 	w.must(w.join("rack0", cell.PoolCheckout))
@@ -41,7 +41,7 @@ func TestDeposedControllerCannotWrite(t *testing.T) {
 }
 
 func TestPausedControllerWaitsAgain(t *testing.T) {
-	w := settledWorld(t, 10, 5, placement.Policy{})
+	w := settledWorld(t, 10, 5, placement.Policy{RangesPerNode: 2})
 	w.now = w.now.Add(10 * time.Minute) // Nobody was heard, because nobody was listening.
 	w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil })
 	if slices.ContainsFunc(w.status().Nodes, func(n adminapi.NodeStatus) bool { return n.State != adminapi.Live }) {
@@ -50,7 +50,7 @@ func TestPausedControllerWaitsAgain(t *testing.T) {
 }
 
 func TestStatusNamesTheHottestRanges(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	w.model.Range(cell.GroupRange).Load, w.model.Range(2).Load, w.model.Range(3).Load = 900, 100, 400
 	w.run(7 * time.Second)
 	hot := w.status().Cells[0].Load.Hottest
@@ -60,7 +60,7 @@ func TestStatusNamesTheHottestRanges(t *testing.T) {
 }
 
 func TestStatusNamesWhomAReplicaWaitsFor(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	statusReport := w.model.StatusReport(2)
 	statusReport.Replicas[1].WaitsFor = []cell.NodeID{3}
 	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, StatusReport: statusReport})
@@ -73,7 +73,7 @@ func TestStatusNamesWhomAReplicaWaitsFor(t *testing.T) {
 // The largest table must fit in one write, and a change must cost each node
 // about as much as the change, not as the map.
 func TestLargeCell(t *testing.T) {
-	w := newWorld(t.Fatalf, placement.Policy{})
+	w := newWorld(t.Fatalf, placement.Policy{RangesPerNode: 2})
 	for i := range 800 {
 		w.must(w.join(fmt.Sprint("rack", i%20), cell.PoolCheckout))
 	}
@@ -95,7 +95,7 @@ func BenchmarkSecond(b *testing.B) {
 		b.Run(fmt.Sprint(size.nodes, "x", size.ranges), func(b *testing.B) {
 			m, reports := syntheticCell(size.nodes, size.ranges)
 			now := epoch
-			core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+			core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 			for b.Loop() {
 				now = now.Add(time.Second)
 				for _, r := range reports {
@@ -131,7 +131,7 @@ func TestStatusNamesAWrongClockWithItsOffset(t *testing.T) {
 	m, reports := syntheticCell(3, 3)
 	m.Nodes[0].Name, m.Nodes[1].Name, m.Nodes[2].Name = "right", "slow", "fast"
 	now := time.Unix(1e9, 0)
-	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 	for i, offset := range []time.Duration{0, -24 * time.Hour, 300 * time.Millisecond} {
 		reports[i].StatusReport.ClockOffset = offset
 		core.Report(now, reports[i])
@@ -154,7 +154,7 @@ func TestStatusNamesAWrongClockWithItsOffset(t *testing.T) {
 
 func TestACellWithAnExpiredCertificateIsNotCalledHealthy(t *testing.T) {
 	m, reports := syntheticCell(3, 3)
-	core := controller.NewCore(epoch, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(epoch, m, placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 	m.Nodes[1].Name = "n2"
 	reports[1].StatusReport.CertificateExpired = true
 	for _, r := range reports {
@@ -185,7 +185,7 @@ func TestMaintenanceIsDatedByTheCellTime(t *testing.T) {
 	m, _ := syntheticCell(3, 3)
 	cellTime := time.Unix(1e9, 0)
 	now := cellTime.AddDate(1, 0, 0)
-	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 	core.SetCellTime(now, cellTime)
 	delta, err := core.Maintain(now, adminapi.MaintenanceRequest{Domain: m.Nodes[0].Domain, For: time.Hour})
 	if err != nil {
@@ -207,7 +207,7 @@ func TestARangeThatACutDividesHasLostItsMajority(t *testing.T) {
 	reports[3].StatusReport.Replicas[0].Leader = 4
 	reports[3].StatusReport.Replicas[0].Term = 2
 	now := epoch
-	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 	for range 10 {
 		now = now.Add(time.Second)
 		for _, r := range reports {
@@ -235,7 +235,7 @@ func TestStatusAdmitsThatARangeItCannotSeeMayBeServing(t *testing.T) {
 	reports[0].StatusReport.Silent = []cell.NodeID{2, 3}
 	reports[0].StatusReport.Replicas[0].Leader = 0
 	now := epoch
-	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 	for range 10 {
 		now = now.Add(time.Second)
 		core.Report(now, reports[0])
@@ -255,8 +255,8 @@ func TestStatusAdmitsThatARangeItCannotSeeMayBeServing(t *testing.T) {
 // A new controller learns who leads each range from the nodes' reports. Until those arrive, it cannot say that a range
 // has stopped. Once they have, it must say so of a range that really has no leader.
 func TestANewControllerDoesNotCallRangesStoppedBeforeItsNodesReport(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
-	core := controller.NewCore(w.now, w.core.Map(), placement.Policy{}, slog.New(slog.DiscardHandler))
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
+	core := controller.NewCore(w.now, w.core.Map(), placement.Policy{RangesPerNode: 2}, slog.New(slog.DiscardHandler))
 	claimsNoLeader := func(p adminapi.Problem) bool { return strings.HasSuffix(p.Message, "has no leader") }
 
 	status := core.Status(w.now, true)

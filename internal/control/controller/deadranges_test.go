@@ -77,7 +77,7 @@ func TestANewControllerReadsNoMoreAsCopiesComeAndGo(t *testing.T) {
 		t.Fatal(err)
 	}
 	now := time.Unix(1_800_000_000, 0)
-	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2, InFleet: true}, slog.New(slog.DiscardHandler))
 	for now = now.Add(time.Second); len(core.Map().Tables) == 0 && now.Unix() < 1_800_000_003; now = now.Add(time.Second) {
 		for _, n := range m.Nodes {
 			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, StatusReport: groupStatusReport(m, n.ID)})

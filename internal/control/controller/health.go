@@ -38,6 +38,9 @@ type pulse struct {
 	stopped  bool      // It was told to stop, and stuck says what its operator must do.
 	sick     bool
 
+	refused         uint64 // The node's own count of requests.
+	refusingReports int    // In a row, in which that count rose.
+
 	accusers map[cell.NodeID]time.Time // The peers that cannot hear it.
 	accuses  []cell.NodeID
 
@@ -131,6 +134,10 @@ func (h *health) observe(now time.Time, r *Report, period time.Duration) (news b
 	if back || r.StatusReport.Unfit || r.StatusReport.WarmingUp || cured {
 		p.faltered = now
 	}
+	if p.refusingReports++; r.StatusReport.Counters.Refused <= p.refused || !p.known {
+		p.refusingReports = 0
+	}
+	p.refused = r.StatusReport.Counters.Refused
 	news = back || !p.known || r.Leaving
 	p.due, p.heard, p.known, p.boot = now.Add(period+h.policy.ReportInterval), now, true, r.Boot
 	h.accuse(now, r.Node, r.StatusReport.Silent)
@@ -160,11 +167,16 @@ func (h *health) accuse(now time.Time, accuser cell.NodeID, silent []cell.NodeID
 // are sure to be listening to each other. A node's own word that it is stuck
 // outweighs theirs.
 func (h *health) vouch(now time.Time, r *Report) {
+	var credited []cell.NodeID // A node has few peers, however many replicas it has.
 	for i := range r.StatusReport.Replicas {
 		s := &r.StatusReport.Replicas[i]
 		for _, replica := range s.Range.Replicas {
 			id := replica.ID.Node()
-			if p := h.pulses[id]; p != nil && p.stuck == "" && (s.Leader == r.Node || s.Leader == id) && !slices.Contains(r.StatusReport.Silent, id) {
+			if s.Leader != r.Node && s.Leader != id || slices.Contains(credited, id) {
+				continue
+			}
+			credited = append(credited, id)
+			if p := h.pulses[id]; p != nil && p.stuck == "" && !slices.Contains(r.StatusReport.Silent, id) {
 				p.heard = now
 				p.voucher = r.Node
 				p.vouched = now

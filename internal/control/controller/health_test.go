@@ -25,7 +25,7 @@ func TestOnlyACellThatStartedTogetherIsSteadyAtOnce(t *testing.T) {
 		for i, age := range test.ages {
 			m.Nodes = append(m.Nodes, cell.Node{ID: cell.NodeID(i + 1), Boot: cell.Boot(now.Add(-age).UnixMicro())})
 		}
-		h := newHealth(now, m, placement.Policy{}.WithDefaults())
+		h := newHealth(now, m, placement.Policy{RangesPerNode: 2}.WithDefaults())
 		if h.review(now, now, m, slog.New(slog.DiscardHandler)); h.of(now, 1) != test.want {
 			t.Errorf("among nodes aged %v the first is %v, want %v", test.ages, h.of(now, 1), test.want)
 		}
@@ -33,7 +33,7 @@ func TestOnlyACellThatStartedTogetherIsSteadyAtOnce(t *testing.T) {
 }
 
 func TestANodeThatIsWarmingUpIsNotSteady(t *testing.T) {
-	policy, now := placement.Policy{}.WithDefaults(), time.Unix(1e9, 0)
+	policy, now := placement.Policy{RangesPerNode: 2}.WithDefaults(), time.Unix(1e9, 0)
 	m := &cell.Map{Version: 9, Nodes: []cell.Node{{ID: 1, Boot: 1}}}
 	h := newHealth(now, m, policy)
 	reportFor := func(d time.Duration, statusReport cell.StatusReport) placement.Health {

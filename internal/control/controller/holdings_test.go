@@ -8,24 +8,28 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
 // threeNodesInAFleet returns a controller that is ready to place copies, and its time.
-func threeNodesInAFleet() (*controller.Core, time.Time) {
+func threeNodesInAFleet() (*controller.Core, time.Time) { return nodesInAFleet(3) }
+
+// nodesInAFleet deals its nodes into three domains.
+func nodesInAFleet(nodes cell.NodeID) (*controller.Core, time.Time) {
 	m := cell.Founding("id", "east-1", "east", cell.Node{})
 	m.Nodes = nil
 	m.Version = 2
-	m.Ledger.LastNode = 3
-	for id := cell.NodeID(1); id <= 3; id++ {
+	m.Ledger.LastNode = nodes
+	for id := cell.NodeID(1); id <= nodes; id++ {
 		name := fmt.Sprint("n", id)
-		m.Nodes = append(m.Nodes, cell.Node{ID: id, Name: name, Domain: name, Pool: cell.PoolCheckout, Changed: 1})
+		m.Nodes = append(m.Nodes, cell.Node{ID: id, Name: name, Domain: fmt.Sprint("n", (id-1)%3+1), Pool: cell.PoolCheckout, Changed: 1})
 	}
 	m.Ranges[0].Range = cell.NewRange(cell.GroupRange, keyspace.Whole(cell.GroupTable), []cell.NodeID{1, 2, 3})
 	now := time.Unix(1_800_000_000, 0)
-	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2, InFleet: true}, slog.New(slog.DiscardHandler))
 	for range 3 {
 		now = now.Add(time.Second)
 		for _, n := range m.Nodes {
@@ -67,13 +71,49 @@ func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+// withADeadDomain is nodesInAFleet after node 3, which is a whole domain, has not reported for a minute.
+func withADeadDomain(nodes cell.NodeID) (*controller.Core, time.Time) {
+	core, now := nodesInAFleet(nodes)
+	for range 60 {
+		now = now.Add(time.Second)
+		for _, id := range []cell.NodeID{1, 2, 4, 5}[:nodes-1] {
+			core.Report(now, controller.Report{Node: id, Version: core.Map().Version, StatusReport: groupStatusReport(core.Map(), id)})
+		}
+	}
+	return core, now
+}
+
+func TestACopyThatCanWaitIsPlacedOnlyWithAllItsReplicas(t *testing.T) {
+	core, now := withADeadDomain(3)
+	if d, _ := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 3, CanWait: true}}); d != nil {
+		t.Fatalf("it was placed as %v", d.Rows.Ranges)
+	}
+}
+
+func TestACellWithOneOfThreeDomainsDeadPlacesACopyWithFiveReplicas(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "festival-4082", Symptom: `no copy was placed: .*at least 3 domains`}) {
+		return
+	}
+	core, now := withADeadDomain(5)
+	if d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 5}}); d == nil {
+		t.Fatalf("no copy was placed: %v", err)
+	}
+}
+
+func TestACellWithOneOfThreeDomainsDeadPlacesANewCopy(t *testing.T) {
+	core, now := withADeadDomain(3)
+	if d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 3}}); d == nil {
+		t.Fatalf("no copy was placed: %v", err)
+	}
+}
+
 func TestAPartThatWasFreedIsNeverHeldAgain(t *testing.T) {
 	whole := keyspace.Whole(fleet.FirstCopy)
 	kept, freed := whole.SplitAt(whole.Middle())
 	m := cell.Founding("id", "east-1", "east", cell.Node{})
 	m.Tables = append(m.Tables, cell.Table{ID: whole.Table, Name: "orders", Replicas: 3, Copy: true, Parts: []keyspace.Bounds{kept}})
 	now := time.Unix(1_800_000_000, 0)
-	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
+	core := controller.NewCore(now, m, placement.Policy{RangesPerNode: 2, InFleet: true}, slog.New(slog.DiscardHandler))
 	for _, wanted := range [][]fleet.Holding{{{Bounds: whole}}, {{Bounds: kept}, {Bounds: freed}}} {
 		if d, err := core.Hold(now, 1, wanted); d != nil || err != nil {
 			t.Errorf("asked to hold %v, the controller gave %+v, %v", wanted, d, err)

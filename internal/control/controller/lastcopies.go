@@ -159,8 +159,8 @@ func (c *Core) firstPiece(bounds keyspace.Bounds) keyspace.Bounds {
 		bounds.Last = min(bounds.Last, p.Bounds.Last)
 		return bounds
 	}
-	for _, p := range c.m.Ranges {
-		if p.Bounds.Table == bounds.Table && bounds.CanSplitAt(p.Bounds.First) {
+	for _, p := range c.m.RangesIn(bounds) {
+		if bounds.CanSplitAt(p.Bounds.First) {
 			bounds, _ = bounds.SplitAt(p.Bounds.First)
 		}
 	}

@@ -13,11 +13,11 @@ import (
 // range has gone on without its writes. See journal/1821.
 
 // setAsideLostLearners takes such learners out of a report, and returns the orders to discard them.
-func (c *Core) setAsideLostLearners(now time.Time, r *Report) (orders []cell.Order, found bool) {
+func (c *Core) setAsideLostLearners(now time.Time, r *Report) (orders []cell.Order) {
 	for {
 		id, certain := c.checkHistory(&r.StatusReport)
 		if !certain {
-			return orders, found
+			return orders
 		}
 		flagged := r.StatusReport.Replicas[slices.IndexFunc(r.StatusReport.Replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id })]
 		successor := c.successorOf(&flagged.Range)
@@ -30,12 +30,13 @@ func (c *Core) setAsideLostLearners(now time.Time, r *Report) (orders []cell.Ord
 			case s.Range.ID != id && !isPart:
 				rest = append(rest, s)
 			case votesIn(&s.Range, r.Node):
-				return orders, found // The node will be stopped.
+				return orders // The node will be stopped.
 			default:
 				lost = append(lost, s)
 			}
 		}
-		r.StatusReport.Replicas, found = rest, true
+		r.StatusReport.Replicas, r.buffer = rest, nil
+		r.Serial = 0 // It is no longer what the node sent, so no later report may build on it.
 
 		// A trusted replica that has this node as a voter may be unable to go on until the learner has made room.
 		if votesIn(successor, r.Node) || c.hasGoneOn(now, successor, flagged.AppliedEpoch) {

@@ -14,7 +14,7 @@ import (
 func TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn(t *testing.T) {
 	for name, role := range map[string]cell.Role{"two learners": cell.Learner, "a learner and a voter": cell.Incoming} {
 		t.Run(name, func(t *testing.T) {
-			w := settledWorld(t, 6, 3, placement.Policy{})
+			w := settledWorld(t, 6, 3, placement.Policy{RangesPerNode: 2})
 			step := func() { w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil })) }
 			whole := w.core.Map().Ranges[1].Range
 			voter, spare := whole.Replicas[0].ID.Node(), cell.NodeID(1)

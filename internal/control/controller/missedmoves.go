@@ -13,8 +13,7 @@ import (
 // Those nodes refuse its copy while the map says so, and it knows of no others. So if no node has anything later, the map
 // goes back to the replica's members. See journal/1402.
 func (c *Core) takeBackLostMoves(now time.Time) {
-	for i := range c.m.Ranges {
-		w := c.ranges.byID[c.m.Ranges[i].ID]
+	for _, w := range c.ranges.mapped {
 		if w.termEpoch <= w.newest.TrustEpoch || w.trusted != nil || c.ranges.leaderOf(now, w) != 0 {
 			continue
 		}
@@ -68,11 +67,12 @@ func (c *Core) unaskedNodes(now time.Time) (nodes []cell.NodeID) {
 
 // hasLaterGeneration reports whether a live node has a range in a generation that the map lacks.
 func (c *Core) hasLaterGeneration(now time.Time, r *cell.Range) bool {
-	isLater := func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID && s.Range.Generation > r.Generation }
-	return slices.ContainsFunc(c.m.Nodes, func(n cell.Node) bool {
-		report := c.reports[n.ID]
-		return report != nil && c.health.of(now, n.ID).Live() && slices.ContainsFunc(report.StatusReport.Replicas, isLater)
-	})
+	for found := range c.reportedCopies(r.ID) {
+		if !found.stopped && found.Range.Generation > r.Generation && c.health.of(now, found.node).Live() {
+			return true
+		}
+	}
+	return false
 }
 
 // leaveOutUnmappedParts shortens a range so that the map can take the parts that have split off from it. Once the range
@@ -99,6 +99,7 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 	if !c.votersArePresent(now, r) {
 		return nil
 	}
+<<<<<<< HEAD
 	voters := nodesOf(r.Voters())
 	consider := func(node cell.NodeID, own *cell.ReplicaStatusReport, stopped bool) {
 		if own == nil || latest != nil && compareCopies(own, latest.ReplicaStatusReport) <= 0 {
@@ -106,14 +107,48 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 		}
 		if votesIn(&own.Range, node) && c.isPresent(now, node) {
 			latest = &survivingCopy{ReplicaStatusReport: own, node: node, stopped: stopped}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	voters := nodesOf(r.Voters())
+	consider := func(node cell.NodeID, replicas []cell.ReplicaStatusReport, stopped bool) {
+		i := slices.IndexFunc(replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID })
+		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaStatusReport) <= 0 {
+			return
+		}
+		if votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
+			latest = &survivingCopy{ReplicaStatusReport: &replicas[i], node: node, stopped: stopped}
+=======
+	consider := func(found survivingCopy) {
+		isLater := latest == nil || compareCopies(found.ReplicaStatusReport, latest.ReplicaStatusReport) > 0
+		if isLater && votesIn(&found.Range, found.node) && c.isPresent(now, found.node) {
+			latest = &found
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
+<<<<<<< HEAD
 	for _, node := range voters {
 		consider(node, c.replicaOn(node, r.ID), false)
 	}
 	for _, n := range c.m.Nodes {
 		consider(n.ID, c.replicaOn(n.ID, r.ID), false)
 		consider(n.ID, c.formerVoterOn(n.ID, r.ID), true)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	for _, node := range voters {
+		consider(node, c.reports[node].StatusReport.Replicas, false)
+	}
+	for _, n := range c.m.Nodes {
+		if report := c.reports[n.ID]; report != nil {
+			consider(n.ID, report.StatusReport.Replicas, false)
+			consider(n.ID, report.StatusReport.FormerVoters, true)
+		}
+=======
+	for _, node := range nodesOf(r.Voters()) {
+		if own := c.reportedReplica(node, r.ID); own != nil {
+			consider(survivingCopy{ReplicaStatusReport: own, node: node})
+		}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	}
+	for found := range c.reportedCopies(r.ID) {
+		consider(found)
 	}
 	return latest
 }
@@ -139,8 +174,8 @@ func compareCopies(a, b *cell.ReplicaStatusReport) int {
 func (c *Core) formerVotersInTheWay(statusReport *cell.StatusReport) (ranges []cell.RangeID) {
 	for i := range statusReport.FormerVoters {
 		own := &statusReport.FormerVoters[i].Range
-		for _, p := range c.m.Ranges {
-			if p.Bounds != own.Bounds && p.Bounds.Overlaps(own.Bounds) {
+		for _, p := range c.m.RangesIn(own.Bounds) {
+			if p.Bounds != own.Bounds {
 				ranges = append(ranges, p.ID)
 			}
 		}
@@ -166,10 +201,8 @@ func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
 // leader has the move in its log for a moment before it applies it again. See journal/2040.
 func (s *inspection) hasStrandedLeader(r *placement.Range) bool {
 	isLost := func(node cell.NodeID) bool { return s.lost(node, r.Range) }
-	isStranded := func(own cell.ReplicaStatusReport) bool {
-		return own.Range.ID == r.ID && own.Stranded && (own.Applied >= own.Logged || slices.ContainsFunc(nodesOf(r.Voters()), isLost))
-	}
-	if s.reports[r.Leader] == nil || !slices.ContainsFunc(s.reports[r.Leader].StatusReport.Replicas, isStranded) {
+	own := s.reportedReplica(r.Leader, r.ID)
+	if own == nil || !own.Stranded || own.Applied < own.Logged && !slices.ContainsFunc(nodesOf(r.Voters()), isLost) {
 		return false
 	}
 	latest := s.latestCopy(s.now, &r.Range)

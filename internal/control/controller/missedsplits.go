@@ -17,8 +17,7 @@ import (
 
 // repeatSplits replaces the planner's orders for such ranges.
 func (c *Core) repeatSplits(now time.Time) {
-	for i := range c.m.Ranges {
-		w := c.ranges.byID[c.m.Ranges[i].ID]
+	for _, w := range c.ranges.mapped {
 		if w.trusted == nil {
 			continue
 		}
@@ -58,10 +57,8 @@ func (c *Core) nextRepeat(now time.Time, w *watch) (cell.Order, bool) {
 // result is the range before the gap, with the gap's bounds and no ID.
 func (c *Core) lastPartOf(trusted *cell.Range) (part cell.Range, ok bool) {
 	var last cell.Placement
-	for _, p := range c.m.Ranges {
-		if p.Bounds.Overlaps(trusted.Bounds) {
-			last = p
-		}
+	if parts := c.m.RangesIn(trusted.Bounds); len(parts) > 0 {
+		last = parts[len(parts)-1]
 	}
 	if last.Bounds.Last < trusted.Bounds.Last {
 		part = last.Range
@@ -76,8 +73,8 @@ func (c *Core) lastPartOf(trusted *cell.Range) (part cell.Range, ok bool) {
 // findLaterCopy looks for a voter or a learner that holds the last part of a trusted range. A range between the
 // two may hold it too, if that has missed only the later splits. If there is none, it returns the voters that could not be asked.
 func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bool, unasked []cell.NodeID) {
-	for _, p := range c.m.Ranges {
-		if p.ID == w.trusted.ID || !p.Bounds.Overlaps(w.trusted.Bounds) {
+	for _, p := range c.m.RangesIn(w.trusted.Bounds) {
+		if p.ID == w.trusted.ID {
 			continue
 		}
 		source := c.ranges.byID[p.ID]
@@ -105,6 +102,7 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 	return false, unasked
 }
 
+<<<<<<< HEAD
 // leaderHasSplitOff reports whether a range has a leader that no longer holds a part. A leader from restored disks may
 // still hold it. So may one that has just been trusted, which is reported before its trust is.
 func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) bool {
@@ -115,6 +113,14 @@ func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) 
 // leadersCopy returns a range's leader as it has reported itself, or nil.
 func (c *Core) leadersCopy(now time.Time, w *watch) *cell.ReplicaStatusReport {
 	return c.replicaOn(c.ranges.leaderOf(now, w), w.newest.ID)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+// leaderHasSplitOff reports whether a range has a leader that no longer holds a part. A leader that has just been trusted
+// may hold it, and is reported before its trust is.
+func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) bool {
+	own := c.reportedReplica(c.ranges.leaderOf(now, source), source.newest.ID)
+	return own != nil && !own.Range.Bounds.Overlaps(part.Bounds)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // gaveUp reports whether the trust gave up whatever a missing node has of a split. It was a voter both before the split
@@ -134,7 +140,13 @@ func (c *Core) isPresent(now time.Time, node cell.NodeID) bool {
 	if r == nil || r.StatusReport.Replaying || !c.health.of(now, node).Live() {
 		return false
 	}
+	if present, known := c.presence[node]; known {
+		return present
+	}
 	givenUp, _ := c.checkHistory(&r.StatusReport)
+	if c.presence != nil {
+		c.presence[node] = givenUp == 0
+	}
 	return givenUp == 0
 }
 
@@ -171,11 +183,11 @@ func (c *Core) noteSplitsThatTheMapMissed() {
 func (c *Core) findLatePart(statusReport *cell.StatusReport) cell.RangeID {
 	for i := range statusReport.Replicas {
 		r := &statusReport.Replicas[i].Range
-		if r.Generation < 2 || c.ranges.byID[r.ID] != nil && !c.ranges.unmapped[r.ID] {
+		if r.Generation < 2 || c.isMapped(r.ID) {
 			continue
 		}
 		p, ok := c.m.RangeHolding(r.Bounds.Table, r.Bounds.First)
-		if !ok || r.TrustEpoch >= p.TrustEpoch || !c.ranges.byID[p.ID].newest.Bounds.Overlaps(r.Bounds) {
+		if !ok || r.TrustEpoch >= p.TrustEpoch || p.ShowsAbsorbed(*r) || !c.ranges.byID[p.ID].newest.Bounds.Overlaps(r.Bounds) {
 			continue
 		}
 		// A node that also has the other side of the split is judged by that, since it may have been trusted later.
@@ -188,6 +200,9 @@ func (c *Core) findLatePart(statusReport *cell.StatusReport) cell.RangeID {
 
 // checkHistory is watches.checkHistory, and covers the ranges that the map lacks too.
 func (c *Core) checkHistory(statusReport *cell.StatusReport) (id cell.RangeID, certain bool) {
+	if !c.ranges.sawTrust {
+		return 0, false
+	}
 	if id := c.findLatePart(statusReport); id != 0 {
 		return id, true
 	}
@@ -197,7 +212,8 @@ func (c *Core) checkHistory(statusReport *cell.StatusReport) (id cell.RangeID, c
 // nameLostPart returns a delta that gives a range to the last keys of a trusted range, if the map has none there. That
 // happens if a part was lost before any node had reported it. It began on the nodes of the range that it split from.
 func (c *Core) nameLostPart(now time.Time) *cell.Delta {
-	for _, p := range c.m.Ranges {
+	for i := range c.m.Ranges {
+		p := &c.m.Ranges[i]
 		if p.Trusted == nil {
 			continue
 		}
@@ -244,7 +260,15 @@ func (s *inspection) checkMissedSplit(r *placement.Range) {
 func (s *inspection) checkRestoredBeforeSplit(r *placement.Range) {
 	voters := nodesOf(r.Voters())
 	mayHaveSplit := func(node cell.NodeID) bool {
+<<<<<<< HEAD
 		own := s.replicaOn(node, r.ID)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		return s.reports[node] == nil || !slices.ContainsFunc(s.reports[node].StatusReport.Replicas, func(own cell.ReplicaStatusReport) bool {
+			return own.Range.ID == r.ID && own.Range.Bounds.Last > r.Bounds.Last
+		})
+=======
+		own := s.reportedReplica(node, r.ID)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return own == nil || own.Range.Bounds.Last <= r.Bounds.Last
 	}
 	if r.Leader != 0 && !slices.ContainsFunc(voters, mayHaveSplit) {
@@ -261,7 +285,13 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 		return nil
 	}
 	for _, holder := range nodesOf(r.Voters()) {
+<<<<<<< HEAD
 		own := s.replicaOn(holder, r.ID)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if s.reports[holder] == nil {
+=======
+		own := s.reportedReplica(holder, r.ID)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if own == nil || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
 			continue
 		}
@@ -302,6 +332,7 @@ func (c *Core) partsInTheWay(now time.Time) map[cell.NodeID][]cell.RangeID {
 		if report == nil || !c.health.of(now, n.ID).Live() {
 			continue
 		}
+<<<<<<< HEAD
 		for i := range report.StatusReport.Replicas {
 			own := &report.StatusReport.Replicas[i]
 			for _, part := range c.partsMissedBy(own) {
@@ -311,6 +342,21 @@ func (c *Core) partsInTheWay(now time.Time) map[cell.NodeID][]cell.RangeID {
 						parts[voter] = append(parts[voter], part.ID)
 					}
 				}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
+			continue
+		}
+		for _, p := range c.m.Ranges {
+			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
+				parts = append(parts, p.ID)
+=======
+		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
+			continue
+		}
+		for _, p := range c.m.RangesIn(own.Bounds) {
+			if p.ID != own.ID {
+				parts = append(parts, p.ID)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			}
 		}
 	}

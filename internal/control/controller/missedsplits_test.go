@@ -22,7 +22,7 @@ type missedSplit struct {
 }
 
 func newMissedSplit(t *testing.T) *missedSplit {
-	m := &missedSplit{world: settledWorld(t, 6, 3, placement.Policy{}), t: t}
+	m := &missedSplit{world: settledWorld(t, 6, 3, placement.Policy{RangesPerNode: 2, SplitSize: 1 << 30}), t: t}
 	p := m.core.Map().Ranges[1]
 	m.whole = cell.NewRange(p.ID, p.Bounds, []cell.NodeID{1, 2, 3})
 	m.whole.Generation = p.Generation + 1

@@ -92,7 +92,7 @@ func (ps *problems) list() []adminapi.Problem {
 }
 
 // findProblems looks for everything that is stuck or at risk, the worst first.
-func (s *inspection) findProblems(quorum bool) {
+func (s *inspection) findProblems(nodes []adminapi.NodeStatus, quorum bool) {
 	if !quorum {
 		s.problems.add(adminapi.CodeNoController, 0, s.names(s.absent(s.m.Group().Range)),
 			"the metadata range does not answer, so this is one node's view; ranges that have a majority go on serving, "+
@@ -100,23 +100,36 @@ func (s *inspection) findProblems(quorum bool) {
 	}
 	s.adviseOnWaitsForAbsentNodes(quorum)
 	// These come first, because a trust that another range's problem advises would make the choice too.
-	hasRivals := make([]bool, len(s.View.Ranges))
-	for i := range s.View.Ranges {
-		hasRivals[i] = s.checkRivals(&s.View.Ranges[i])
+	hasRivals := make([]bool, len(s.troubled))
+	for i, r := range s.troubled {
+		hasRivals[i] = s.checkRivals(r)
 	}
 	s.checkLastCopies()
-	for i := range s.View.Ranges {
-		s.checkMissedSplit(&s.View.Ranges[i])
-		s.checkService(&s.View.Ranges[i], hasRivals[i])
+	for i, r := range s.troubled {
+		s.checkMissedSplit(r)
+		s.checkService(r, hasRivals[i])
 	}
+	s.countSkippedUnheard()
 	s.checkTables()
-	for _, n := range s.nodes() {
-		s.checkNode(n, quorum)
+	named := map[string]cell.Node{}
+	for _, n := range s.m.Nodes {
+		named[n.Name] = n
+	}
+	for _, status := range nodes {
+		s.checkNode(named[status.Name], status, quorum)
 	}
 	s.checkRepair()
+<<<<<<< HEAD
 	s.checkSplits()
 	for i := range s.View.Ranges {
 		s.checkProgress(&s.View.Ranges[i])
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	for i := range s.View.Ranges {
+		s.checkProgress(&s.View.Ranges[i])
+=======
+	for _, r := range s.troubled {
+		s.checkProgress(r)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	if m := s.m.Ledger.Maintenance; m.Active(s.date(s.now)) {
 		left := m.Until.Sub(s.date(s.now)).Round(time.Second)
@@ -169,7 +182,13 @@ func (s *inspection) yetToReport(r cell.Range) []cell.NodeID {
 
 // lacks reports whether a node's last status report had no replica of a range.
 func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
+<<<<<<< HEAD
 	return s.reports[node] != nil && s.replicaOn(node, id) == nil
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return s.reports[node] != nil && !s.held[replicaKey{node, id}]
+=======
+	return s.reports[node] != nil && s.reportedReplica(node, id) == nil
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.
@@ -324,8 +343,7 @@ func (s *inspection) checkTables() {
 	}
 }
 
-func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
-	n, _ := s.m.NodeNamed(status.Name)
+func (s *inspection) checkNode(n cell.Node, status adminapi.NodeStatus, quorum bool) {
 	pulse, self, replicas := s.health.pulses[n.ID], []string{n.Name}, counted(status.Replicas, "replica")
 	if !s.roomy(n.ID) && status.State == adminapi.Live {
 		s.problems.note(codeDiskFull, 0, self, "the disk of %s is nearly full; free some space, or drain it", n.Name)
@@ -414,7 +432,7 @@ func (s *inspection) explain(reason placement.Reason) string {
 }
 
 func (s *inspection) checkProgress(r *placement.Range) {
-	behind := slices.DeleteFunc(s.ranges.lagging(s.now, r.ID, s.health, false), func(id cell.NodeID) bool { return !s.live(id) })
+	behind := slices.DeleteFunc(s.ranges.lagging(s.now, s.ranges.byID[r.ID], s.health, false), func(id cell.NodeID) bool { return !s.live(id) })
 	for _, id := range nodesOf(r.Voters()) {
 		if r.Leader != 0 && s.live(id) && s.lost(id, r.Range) && !slices.Contains(behind, id) {
 			behind = append(behind, id)

@@ -17,7 +17,7 @@ import (
 )
 
 // Short timers make for more deaths and fewer steps.
-var hasty = placement.Policy{DeadAfter: 12 * time.Second, SteadyAfter: 4 * time.Second}
+var hasty = placement.Policy{RangesPerNode: 2, SplitSize: 1 << 30, DeadAfter: 12 * time.Second, SteadyAfter: 4 * time.Second}
 
 func drawWorld(t *rapid.T, policy placement.Policy) (w *world, domain *rapid.Generator[string]) {
 	w = newWorld(t.Fatalf, policy)
@@ -37,21 +37,37 @@ func drawWorld(t *rapid.T, policy placement.Policy) (w *world, domain *rapid.Gen
 
 func (w *world) mustSettle() {
 	if !w.settle(20 * time.Minute) {
-		w.fatalf("the cell did not settle: %+v", w.status())
+		log := w.log.String()
+		w.fatalf("the cell did not settle: %+v\n%s", w.status(), log[max(0, len(log)-1000):])
 	}
 }
 
 // Whatever happens, the world's invariants hold at every step. Once it stops
 // happening, the cell settles, its map is true, and then nothing moves.
-func TestAnyHistoryConverges(t *testing.T) {
+func TestAnyHistoryConverges(t *testing.T) { checkConvergence(t, hasty) }
+
+func TestAnyHistoryConvergesWhenRangesFollowTheLoad(t *testing.T) {
+	policy := hasty
+	policy.RangesPerNode = 0
+	checkConvergence(t, policy)
+}
+
+func checkConvergence(t *testing.T, policy placement.Policy) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		w, domain := drawWorld(t, hasty)
+		w, domain := drawWorld(t, policy)
 		for range rapid.IntRange(1, 25).Draw(t, "events") {
 			w.misfortune(t, domain)
+			if policy.RangesPerNode == 0 {
+				loaded := w.model.Ranges[rapid.IntRange(1, len(w.model.Ranges)-1).Draw(t, "loaded range")]
+				loaded.Load = rapid.SampledFrom([]int{0, 0, 10_000, 40_000, 60_000, 300_000}).Draw(t, "load")
+			}
 			w.run(time.Duration(rapid.IntRange(0, 150).Draw(t, "ticks")) * tick)
 		}
 		w.heal()
+		if policy.RangesPerNode == 0 {
+			w.run(2 * time.Minute) // A status cannot foresee a load that has yet to be measured.
+		}
 		w.mustSettle()
 		w.checkMapIsTrue()
 		w.log.Reset()
@@ -135,7 +151,7 @@ func (w *world) checkMapIsTrue() {
 func TestPausesMoveNothing(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		w, _ := drawWorld(t, placement.Policy{})
+		w, _ := drawWorld(t, placement.Policy{RangesPerNode: 2, SplitSize: 1 << 30})
 		w.mustSettle()
 		copies := w.model.Copies
 		for range rapid.IntRange(1, 12).Draw(t, "pauses") {

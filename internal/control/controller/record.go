@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
 // One delta must fit in one command. What does not fit waits for the next.
@@ -79,9 +80,8 @@ func (c *Core) putRange(now time.Time, d *cell.Delta, w *watch) {
 }
 
 func (c *Core) recordRanges(now time.Time, d *cell.Delta) {
-	for i := range c.m.Ranges {
+	for i, w := range c.ranges.mapped {
 		p := &c.m.Ranges[i]
-		w := c.ranges.byID[p.ID]
 		if p.ID != cell.GroupRange && w.newest.TrustEpoch > p.TrustEpoch && !c.knowsEveryReplica(now) {
 			continue // The record would let a trusted range serve, and a node may yet report a part that split off.
 		}
@@ -97,21 +97,21 @@ func (c *Core) recordSplits(now time.Time, d *cell.Delta) {
 	if len(c.ranges.unmapped) == 0 {
 		return
 	}
-	taken := slices.Clone(c.m.Apply(d).Ranges)
+	next := c.m.Apply(d)
+	var added []keyspace.Bounds
 	for _, id := range slices.Sorted(maps.Keys(c.ranges.unmapped)) {
 		w := c.ranges.byID[id]
-		overlaps := slices.ContainsFunc(taken, func(p cell.Placement) bool { return p.Bounds.Overlaps(w.newest.Bounds) })
+		overlaps := !fitsInto(next, w.newest) || slices.ContainsFunc(added, w.newest.Bounds.Overlaps)
 		if !overlaps && len(d.Rows.Ranges) < maxRangeRows {
 			c.putRange(now, d, w)
-			taken = append(taken, cell.Placement{Range: w.newest})
+			added = append(added, w.newest.Bounds)
 		}
 	}
 }
 
 func (c *Core) recordLeaders(now time.Time, d *cell.Delta) {
-	for i := range c.m.Ranges {
+	for i, w := range c.ranges.mapped {
 		p := &c.m.Ranges[i]
-		w := c.ranges.byID[p.ID]
 		if leader := c.ranges.leaderOf(now, w); leader != 0 && leader != p.Leader && !w.outdated(p) && len(d.Rows.Ranges) < maxRangeRows {
 			c.putRange(now, d, w)
 		}

@@ -2,12 +2,21 @@ package controller
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
+<<<<<<< HEAD
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+=======
+	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -48,18 +57,24 @@ func (c *Core) SetClockSecret(secret string) *cell.Delta {
 	return d
 }
 
-var tableName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
-
 // CreateTable lays a new table out over the live nodes.
 func (c *Core) CreateTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta, error) {
+	if err := spec.Check(); err != nil {
+		return nil, err
+	}
+	return c.EnsureTable(now, spec)
+}
+
+// EnsureTable is CreateTable for a spec that has been checked, which may be one of an inventory's.
+func (c *Core) EnsureTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta, error) {
 	existing, exists := c.m.Table(spec.Name)
 	switch {
 	case c.policy.InFleet:
 		return nil, adminapi.Errorf(adminapi.Invalid, "in_fleet", "cell %s is part of a fleet, whose directory makes its tables", c.m.Name)
-	case !tableName.MatchString(spec.Name):
-		return nil, adminapi.Errorf(adminapi.Invalid, "bad_request", "a table's name is 1 to 63 letters, digits, '_', '.' and '-', starting with a letter or digit; %q is not", spec.Name)
-	case spec.Replicas != 3 && spec.Replicas != 5:
-		return nil, adminapi.Errorf(adminapi.Invalid, "bad_request", "a table has 3 or 5 replicas, not %d", spec.Replicas)
+	case c.dropping(spec.Name) >= 0:
+		return nil, adminapi.ErrBeingDropped(spec.Name)
+	case exists && existing.Feed.Retention != spec.Feed.Duration():
+		return nil, adminapi.Errorf(adminapi.Refused, "table_exists", "table %s exists already, with another feed; see `cellstone table alter`", spec.Name)
 	case exists && existing.Replicas == spec.Replicas:
 		return nil, nil
 	case exists:
@@ -67,12 +82,16 @@ func (c *Core) CreateTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta,
 	case spec.Name == cell.DefaultTable && spec.Replicas != 3:
 		return nil, adminapi.Errorf(adminapi.Refused, "table_exists", "table %s always has 3 replicas", spec.Name)
 	}
-	return c.layOut(now, c.view(now), spec)
+	return c.layOut(now, spec)
 }
 
-func (c *Core) layOut(now time.Time, view placement.View, spec adminapi.TableSpec) (*cell.Delta, error) {
-	table := cell.Table{ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas}
-	ranges, err := placement.Layout(view, c.policy, table, c.lastRangeID()+1)
+func (c *Core) layOut(now time.Time, spec adminapi.TableSpec) (*cell.Delta, error) {
+	table := cell.Table{
+		ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas,
+		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells,
+		Feed: spec.FeedAfter(changefeed.Settings{}, kv.TimestampOf(now)),
+	}
+	ranges, err := placement.Layout(c.view(now), c.policy, table, c.lastRangeID()+1)
 	return c.addTable(now, table, ranges, err)
 }
 
@@ -113,11 +132,11 @@ var errNotReady = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the 
 
 // firstTable creates the default table once nodes have stopped joining, so that
 // a cell that starts all at once has nothing to move.
-func (c *Core) firstTable(now time.Time, view placement.View) *cell.Delta {
+func (c *Core) firstTable(now time.Time) *cell.Delta {
 	if _, exists := c.m.Table(cell.DefaultTable); exists || c.policy.InFleet || now.Sub(c.lastJoin) < c.policy.ReportInterval {
 		return nil
 	}
-	d, _ := c.layOut(now, view, adminapi.TableSpec{Name: cell.DefaultTable, Replicas: 3}) // Status says what it waits for.
+	d, _ := c.layOut(now, adminapi.TableSpec{Name: cell.DefaultTable, Replicas: 3}) // Status says what it waits for.
 	return d
 }
 

@@ -91,6 +91,20 @@ func readRow(whole *cell.Map, item kv.Item) error {
 	return nil
 }
 
+// WithoutSecrets returns the value of a row of the metadata range as an operator may see it.
+func WithoutSecrets(key, value []byte) []byte {
+	if string(key) != headKey {
+		return value
+	}
+	var r row
+	if json.Unmarshal(value, &r) != nil {
+		return nil
+	}
+	r.Rows.Ledger.ClockSecret = ""
+	value, _ = json.Marshal(r) // Plain data always encodes.
+	return value
+}
+
 func isVersion(version uint64) kv.Condition {
 	if version == 0 {
 		return kv.Condition{Test: kv.IfAbsent}
@@ -165,7 +179,7 @@ func writes(m *cell.Map, d *cell.Delta) []kv.Op {
 	for page, tables := range pages(next.Tables, ids(d.Rows.Tables, tableID), tableID) {
 		rows[pageKey("tables", page)] = cell.Map{Tables: tables}
 	}
-	for page, ranges := range pages(next.Ranges, ids(d.Rows.Ranges, rangeID), rangeID) {
+	for page, ranges := range pages(next.Ranges, append(ids(d.Rows.Ranges, rangeID), absorbedIDs(m, next, d)...), rangeID) {
 		rows[pageKey("ranges", page)] = cell.Map{Ranges: ranges}
 	}
 	ops := []kv.Op{{Kind: kv.Put, Key: []byte(versionKey), If: isVersion(m.Version), Value: isVersion(next.Version).Value}}

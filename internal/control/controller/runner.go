@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+<<<<<<< HEAD
 	"sync"
 	"sync/atomic"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	"sync"
+=======
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -32,19 +37,29 @@ type Runner struct {
 	news    chan struct{}
 	deposed chan error
 	turn    chan struct{} // Held from deciding on a delta until its Commit.
+	inbox   *inbox
 
-	mu        sync.Mutex // Never held across I/O, so reports never wait for a disk.
+	locked    chan struct{} // Guards the rest. It is never held across I/O.
 	core      *Core
 	committed chan struct{} // Closed and replaced at each Commit.
 
+<<<<<<< HEAD
 	callers    atomic.Uint64 // How many have asked for a description.
 	describing chan struct{} // Held by the one whose turn it is. It guards the fields below.
 	restUntil  time.Time
 	status     description[adminapi.Status]
 	ranges     description[[]adminapi.RangeStatus]
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	status      adminapi.Status
+	statusUntil time.Time // When that is too old to give out.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 const writeTimeout = 5 * time.Second
+
+// idleFactor is how many times as long as a step or a status took the Runner waits before it makes another.
+const idleFactor = 4
 
 // Open reads the map. The caller must then call Run.
 func Open(ctx context.Context, cfg Config) (*Runner, error) {
@@ -67,6 +82,8 @@ func Open(ctx context.Context, cfg Config) (*Runner, error) {
 		news:      make(chan struct{}, 1),
 		deposed:   make(chan error, 1),
 		turn:      make(chan struct{}, 1),
+		inbox:     newInbox(time.Now),
+		locked:    make(chan struct{}, 1),
 		core:      NewCore(time.Now(), m, cfg.Policy, cfg.Logger),
 		committed: make(chan struct{}),
 
@@ -96,7 +113,10 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 	var cost, wait time.Duration
 	err := s.change(ctx, func(c *Core, now time.Time) (*cell.Delta, error) {
 		defer func() { cost, wait = time.Since(now), c.pace(now) }()
-		return c.Step(now), nil
+		p := c.beginStep(now)
+		s.unlock()
+		p.run()
+		return c.finishStep(s.lock(), p), nil
 	})
 	if err != nil && ctx.Err() == nil {
 		s.cfg.Logger.Warn("the controller could not change the map", "error", err)
@@ -104,7 +124,7 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 	// However much news there is, leave most of the time for reports.
 	select {
 	case <-ctx.Done():
-	case <-time.After(min(max(4*cost, 10*time.Millisecond), s.cfg.Policy.ReportInterval/4)):
+	case <-time.After(min(max(idleFactor*cost, 10*time.Millisecond), s.cfg.Policy.ReportInterval/4)):
 	}
 	return wait
 }
@@ -132,9 +152,15 @@ func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cel
 	if s.lockFor(ctx) != nil {
 		return errBusy
 	}
+<<<<<<< HEAD
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	s.mu.Lock()
+=======
+	now := s.lock()
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	m := s.core.Map()
-	d, err := decide(s.core, s.now())
-	s.mu.Unlock()
+	d, err := decide(s.core, now)
+	s.unlock()
 	if d == nil {
 		return err
 	}
@@ -151,20 +177,35 @@ func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cel
 }
 
 func (s *Runner) commit(d *cell.Delta) *cell.Map {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.core.Commit(time.Now(), d)
+	now := s.lock()
+	defer s.unlock()
+	s.core.Commit(now, d)
 	close(s.committed)
 	s.committed = make(chan struct{})
 	offer(s.news, struct{}{})
 	return s.core.Map()
 }
 
-// now returns the time for a call to the Core, and brings the Core's cell time up to date. The caller holds mu.
-func (s *Runner) now() time.Time {
-	now := time.Now()
+// lock waits for the Core, and returns the time for a call to it.
+func (s *Runner) lock() time.Time {
+	s.locked <- struct{}{}
+	return s.catchUp()
+}
+
+func (s *Runner) unlock() { <-s.locked }
+
+// catchUp gives the Core the reports that have arrived, and the cell time. The caller holds the lock.
+func (s *Runner) catchUp() time.Time {
+	arrivals, now := s.inbox.take()
 	cellTime, _ := s.cfg.CellTime()
 	s.core.SetCellTime(now, cellTime)
+	for _, a := range arrivals {
+		reply, news := s.core.Report(a.at, a.report)
+		s.inbox.answer(a, reply)
+		if news {
+			offer(s.news, struct{}{})
+		}
+	}
 	return now
 }
 
@@ -175,16 +216,22 @@ func offer[T any](ch chan<- T, v T) {
 	}
 }
 
-// Report answers a node's report.
-func (s *Runner) Report(r Report) Reply {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	reply, news := s.core.Report(time.Now(), r)
+// Report answers a node's report. If the Core is busy, the report is kept for it, and the node does not wait.
+func (s *Runner) Report(r Report) (reply Reply) {
+	interval := s.cfg.Policy.ReportInterval
+	a := s.inbox.add(r)
+	select {
+	case s.locked <- struct{}{}:
+		s.catchUp()
+		s.unlock()
+		reply = a.reply
+	case <-a.answered:
+		reply = a.reply
+	case <-time.After(interval / 4):
+		reply = s.inbox.stopWaiting(a, interval)
+	}
 	if cellTime, agreed := s.cfg.CellTime(); agreed {
 		reply.CellTime = kv.TimestampOf(cellTime)
-	}
-	if news {
-		offer(s.news, struct{}{})
 	}
 	return reply
 }
@@ -202,23 +249,46 @@ func (s *Runner) Inspect(ctx context.Context, look func(*Core, time.Time)) error
 	if err != nil {
 		return err
 	}
-	return s.await(ctx, func(c *Core) bool {
+	return s.await(ctx, func(c *Core, now time.Time) bool {
 		if c.Map().Version < newest {
 			return false // Our own write, on its way to Commit.
 		}
-		look(c, s.now())
+		look(c, now)
 		return true
 	})
 }
 
+// Status describes the cell. Callers share a status that was costly to make, so that no number of them can keep the
+// controller from its other work. They must not change it.
+func (s *Runner) Status(ctx context.Context) (status adminapi.Status, err error) {
+	err = s.Inspect(ctx, func(c *Core, now time.Time) {
+		if !now.Before(s.statusUntil) {
+			s.status = c.Status(now, true)
+			s.statusUntil = time.Now().Add(idleFactor * time.Since(now))
+		}
+		status = s.status
+	})
+	return status, err
+}
+
 // await tries done now, and again after each Commit.
-func (s *Runner) await(ctx context.Context, done func(*Core) bool) error {
+func (s *Runner) await(ctx context.Context, done func(*Core, time.Time) bool) error {
 	for {
+<<<<<<< HEAD
 		if err := s.lockFor(ctx); err != nil {
 			return err
 		}
 		ok, committed := done(s.core), s.committed
 		s.mu.Unlock()
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		s.mu.Lock()
+		ok, committed := done(s.core), s.committed
+		s.mu.Unlock()
+=======
+		now := s.lock()
+		ok, committed := ctx.Err() == nil && done(s.core, now), s.committed
+		s.unlock()
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if ok {
 			return nil
 		}
@@ -236,10 +306,21 @@ func (s *Runner) Request(ctx context.Context, decide func(*Core, time.Time) (*ce
 	if err := s.Inspect(ctx, func(*Core, time.Time) {}); err != nil {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNoController, "the metadata range does not answer; nothing was changed")
 	}
-	return s.change(ctx, decide)
+	changed := false
+	err := s.change(ctx, func(c *Core, now time.Time) (*cell.Delta, error) {
+		d, err := decide(c, now)
+		changed = d != nil
+		return d, err
+	})
+	if changed { // The caller's next status must show the change.
+		s.lock()
+		s.statusUntil = time.Time{}
+		s.unlock()
+	}
+	return err
 }
 
 // AwaitTable returns once every range of a table has started.
 func (s *Runner) AwaitTable(ctx context.Context, name string) error {
-	return s.await(ctx, func(c *Core) bool { return c.Serves(name) })
+	return s.await(ctx, func(c *Core, _ time.Time) bool { return c.Serves(name) })
 }

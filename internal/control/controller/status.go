@@ -31,13 +31,16 @@ func Guess(now time.Time, m *cell.Map, policy placement.Policy, reports []Report
 // confirmed the map.
 func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 	c.health.wake(now, c.m)
+	c.presence = map[cell.NodeID]bool{}
+	defer func() { c.presence = nil }()
 	s := c.inspect(now)
 	s.confirmed = quorum
-	s.findProblems(quorum)
+	nodes := s.nodes()
+	s.findProblems(nodes, quorum)
 	status := adminapi.Status{
 		Settled:     quorum && s.settled(),
 		Cells:       []adminapi.CellStatus{{Name: c.m.Name, ID: c.m.CellID, Region: c.m.Region, Ranges: len(c.m.Ranges), Quorum: quorum, CanLose: s.canLose()}},
-		Nodes:       s.nodes(),
+		Nodes:       nodes,
 		RepairBytes: c.m.Ledger.Totals.RepairBytes,
 		Elections:   c.m.Ledger.Totals.Elections,
 		Problems:    s.problems.list(),
@@ -72,11 +75,16 @@ type inspection struct {
 	waiting  map[cell.RangeID]map[cell.NodeID][]cell.NodeID // Whom each restarted replica waits for.
 	problems problems
 
+	troubled       []*placement.Range // See findTroubled.
+	leastMargin    int                // Of the other ranges.
+	skippedUnheard int                // How many of those no node has reported yet.
+
 	// confirmed is set if the metadata range has just confirmed that this node is the controller.
 	confirmed bool
 }
 
 func (c *Core) inspect(now time.Time) *inspection {
+<<<<<<< HEAD
 	frozen := *c
 	frozen.present = map[cell.NodeID]bool{}
 	for id := range c.reports {
@@ -96,7 +104,32 @@ func (c *Core) inspect(now time.Time) *inspection {
 			}
 			s.waiting[replica.Range.ID][id] = replica.WaitsFor
 		}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	s := &inspection{Core: c, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
+	for i := range s.View.Ranges {
+		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
 	}
+	s.held = map[replicaKey]bool{}
+	for id, r := range c.reports {
+		for _, replica := range r.StatusReport.Replicas {
+			s.held[replicaKey{id, replica.Range.ID}] = true
+			if len(replica.WaitsFor) == 0 || !s.live(id) {
+				continue
+			}
+			if s.waiting[replica.Range.ID] == nil {
+				s.waiting[replica.Range.ID] = map[cell.NodeID][]cell.NodeID{}
+			}
+			s.waiting[replica.Range.ID][id] = replica.WaitsFor
+		}
+=======
+	c.fillView(now, &c.statusView)
+	s := &inspection{Core: c, View: c.statusView, now: now, leastMargin: math.MaxInt}
+	s.waiting = map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}
+	for i, w := range c.ranges.mapped {
+		s.View.Ranges[i].Range = w.newest
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	}
+	s.findTroubled()
 	return s
 }
 
@@ -149,9 +182,9 @@ func (s *inspection) marginAmong(r *placement.Range, counts func(cell.NodeID) bo
 }
 
 func (s *inspection) canLose() int {
-	least := math.MaxInt
-	for i := range s.View.Ranges {
-		least = min(least, s.margin(&s.View.Ranges[i]))
+	least := s.leastMargin
+	for _, r := range s.troubled {
+		least = min(least, s.margin(r))
 	}
 	return least
 }
@@ -160,20 +193,39 @@ func (s *inspection) canLose() int {
 func (s *inspection) hottest() (hot []adminapi.HotRange) {
 	const few = 5
 	tables := s.tableNames()
+<<<<<<< HEAD
 	for _, r := range s.View.Ranges {
 		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
 		if load > 0 && r.Leader != 0 && !isInternal(table) {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	for _, r := range s.View.Ranges {
+		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
+		if load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
+=======
+	least := 0 // The load that a range must exceed to be listed.
+	for i, w := range s.ranges.mapped {
+		r := &s.View.Ranges[i]
+		table, load := r.Bounds.Table, w.glance.load
+		if load > least && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			hot = append(hot, adminapi.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
+			slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
+			if len(hot) >= few {
+				hot, least = hot[:few], hot[few-1].RequestsPerS
+			}
 		}
 	}
-	slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
-	return hot[:min(few, len(hot))]
+	return hot
 }
 
 func (s *inspection) settled() bool {
-	recorded := !slices.ContainsFunc(s.m.Ranges, func(p cell.Placement) bool { return s.ranges.byID[p.ID].outdated(&p) })
-	return !s.problems.unsettled && recorded && len(s.ranges.unmapped) == 0 && len(s.plan.Orders) == 0 &&
-		s.health.informed(s.now) && placement.Even(s.View, s.policy)
+	for i, w := range s.ranges.mapped {
+		if w.outdated(&s.m.Ranges[i]) {
+			return false
+		}
+	}
+	return !s.problems.unsettled && len(s.ranges.unmapped) == 0 && len(s.plan.Orders) == 0 &&
+		s.health.informed(s.now) && s.isEven()
 }
 
 func (s *inspection) nodes() []adminapi.NodeStatus {
@@ -186,11 +238,13 @@ func (s *inspection) nodes() []adminapi.NodeStatus {
 			nodes[i].Sick = r.StatusReport.Sick
 		}
 		if r := s.reports[n.ID]; r != nil {
+			nodes[i].Version, nodes[i].Protocols = r.StatusReport.Build, r.StatusReport.Protocols
 			nodes[i].Checkpoints = DescribeCheckpoints(s.m, r.StatusReport.Checkpoints...)
 		}
 		byID[n.ID] = &nodes[i]
 	}
-	for _, r := range s.View.Ranges {
+	for i := range s.View.Ranges {
+		r := &s.View.Ranges[i]
 		for _, replica := range r.Replicas {
 			if n := byID[replica.ID.Node()]; n != nil {
 				n.Replicas++
@@ -267,8 +321,8 @@ func (c *Core) tableNames() map[uint32]string {
 func (c *Core) Ranges(now time.Time) []adminapi.RangeStatus {
 	tables := c.tableNames()
 	var ranges []adminapi.RangeStatus
-	for _, p := range c.m.Ranges {
-		r := c.ranges.view(now, p.Range, c.health)
+	for i, w := range c.ranges.mapped {
+		r := c.ranges.view(now, w, c.m.Ranges[i].Range, c.health)
 		status := adminapi.RangeStatus{
 			ID: uint64(r.ID), Table: tables[uint32(r.Bounds.Table)], Bytes: r.Bytes,
 			First: fmt.Sprintf("%016x", uint64(r.Bounds.First)), Last: fmt.Sprintf("%016x", uint64(r.Bounds.Last)),

@@ -27,7 +27,7 @@ import (
 //	create-table NAME replicas=N | drain NODE [cancel] | remove NODE | maintain DOMAIN for=D
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{world: newWorld(t.Fatalf, placement.Policy{})}
+		s := &script{world: newWorld(t.Fatalf, placement.Policy{RangesPerNode: 2, SplitSize: 1 << 30})}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			s.t, s.d = t, d
 			s.log.Reset()

@@ -24,7 +24,7 @@ func TestAMoveOrASplitThatWasGivenUpIsNotRecorded(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := settledWorld(t, 3, 3, placement.Policy{})
+			w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 			trusted := w.model.StatusReport(2)
 			trusted.Replicas[1].AppliedEpoch = 1
 			w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, StatusReport: trusted})
@@ -53,7 +53,7 @@ func TestAMoveOrASplitThatWasGivenUpIsNotRecorded(t *testing.T) {
 
 // The trusted replicas have yet to report an entry of their own, so they may still turn out to have the same move.
 func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	report := func(node cell.NodeID, statusReport cell.StatusReport) (recorded cell.Generation) {
 		if reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, StatusReport: statusReport}); reply.Stop != "" {
 			t.Errorf("node %d is told to stop", node)
@@ -80,7 +80,7 @@ func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *te
 
 // A node that was merely down while its peers were trusted has lost nothing, and catches up as any other does.
 func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	trusted := w.model.StatusReport(2)
 	trusted.Replicas[1].AppliedEpoch = 1
 	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, StatusReport: trusted})
@@ -93,7 +93,7 @@ func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
 // A move had only added a learner when the range's voters went back to an earlier copy. Nobody gave the learner's node
 // up, and its other replicas may be the best copies of their ranges.
 func TestANodeIsNotStoppedForALearnerThatATrustGaveUp(t *testing.T) {
-	w := settledWorld(t, 6, 3, placement.Policy{})
+	w := settledWorld(t, 6, 3, placement.Policy{RangesPerNode: 2})
 	moving := w.core.Map().Ranges[1].Range
 	voter, spare := moving.Replicas[0].ID.Node(), cell.NodeID(1)
 	for slices.ContainsFunc(moving.Replicas, func(r cell.Replica) bool { return r.ID.Node() == spare }) {
@@ -114,7 +114,7 @@ func TestANodeIsNotStoppedForALearnerThatATrustGaveUp(t *testing.T) {
 }
 
 func TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	var reports []controller.Report
 	for node := cell.NodeID(2); node <= 3; node++ {
 		statusReport := w.model.StatusReport(node)
@@ -143,7 +143,7 @@ func TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt(t *testing.T) 
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := settledWorld(t, 3, 3, placement.Policy{})
+			w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 			report := func(node cell.NodeID, statusReport cell.StatusReport) (stop string) {
 				reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 				w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
@@ -171,7 +171,7 @@ func TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt(t *testing.T) 
 
 // An operator trusted a node whose replica had already been moved away. The range itself never has the new epoch.
 func TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	report := func(node cell.NodeID, statusReport cell.StatusReport) {
 		w.core.Report(w.now, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 		w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))

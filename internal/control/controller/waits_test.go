@@ -13,14 +13,14 @@ import (
 )
 
 func TestStatusSaysThatARestartedRangeWaitsForTheMetadataRange(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	var reports []controller.Report
 	for node := cell.NodeID(1); node <= 3; node++ {
 		statusReport := w.model.StatusReport(node)
 		statusReport.Replicas[1].WaitsFor = []cell.NodeID{1, 2, 3}
 		reports = append(reports, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 	}
-	problems := controller.Guess(w.now, w.core.Map(), placement.Policy{}.WithDefaults(), reports).Status(w.now, false).Problems
+	problems := controller.Guess(w.now, w.core.Map(), placement.Policy{RangesPerNode: 2}.WithDefaults(), reports).Status(w.now, false).Problems
 	problems = slices.DeleteFunc(problems, func(p adminapi.Problem) bool { return p.Code != "waiting_for_peers" })
 	if len(problems) != 3 {
 		t.Fatalf("want one wait for each node, and got %+v", problems)
@@ -33,7 +33,7 @@ func TestStatusSaysThatARestartedRangeWaitsForTheMetadataRange(t *testing.T) {
 }
 
 func TestWaitsOfANodeAreAllThatTrustWouldEnd(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	m := w.core.Map()
 	statusReport := w.model.StatusReport(1)
 	if waits := controller.WaitsOf(m, 1, statusReport); len(waits) > 0 {
@@ -51,7 +51,7 @@ func TestWaitsOfANodeAreAllThatTrustWouldEnd(t *testing.T) {
 
 // The same map creates a table twice, as it does when the cell's disks have been put back in between.
 func TestARestoredCellDoesNotReuseTheIDOfALostTable(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
+	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
 	lost, err := w.core.CreateTable(w.now, adminapi.TableSpec{Name: "scratch", Replicas: 3})
 	if err != nil {
 		t.Fatal(err)

@@ -15,12 +15,17 @@ import (
 type watches struct {
 	policy   placement.Policy
 	byID     map[cell.RangeID]*watch
+	mapped   []*watch              // One for each of the map's ranges, in the same order.
 	unmapped map[cell.RangeID]bool // The right sides of splits, until the map has them.
+
+	// sawTrust is false only if no watch and no range in the map has a trust epoch. No writes can then have been given up.
+	sawTrust bool
 }
 
 type watch struct {
 	newest  cell.Range // Whatever a replica has applied is committed, so the highest generation is true.
 	started bool
+	dropped bool // It is no longer in byID.
 
 	termEpoch cell.TrustEpoch // Of the highest term that any replica has reported, though it may have left since.
 
@@ -37,7 +42,7 @@ type watch struct {
 	lopsided bool
 	lags     []lag
 	meter    meter
-	glance   meter // Over a short window, for people to watch. Nothing is decided from it.
+	glance   meter // Over a short window, for people to watch, and to add leaders soon after a surge begins.
 
 	largeBacklog  uint64
 	refusesWrites bool
@@ -54,13 +59,26 @@ type lag struct {
 func newWatches(m *cell.Map, policy placement.Policy) *watches {
 	ws := &watches{policy: policy, byID: map[cell.RangeID]*watch{}, unmapped: map[cell.RangeID]bool{}}
 	for _, p := range m.Ranges {
-		ws.byID[p.ID] = &watch{newest: p.Range, started: p.Started, trusted: p.Trusted}
+		w := &watch{newest: p.Range, started: p.Started, trusted: p.Trusted}
+		ws.notePlacement(&p)
+		ws.byID[p.ID], ws.mapped = w, append(ws.mapped, w)
 	}
 	return ws
 }
 
+func (ws *watches) notePlacement(p *cell.Placement) {
+	ws.sawTrust = ws.sawTrust || p.TrustEpoch != 0 || p.Trusted != nil
+}
+
+func (ws *watches) drop(id cell.RangeID) {
+	ws.byID[id].dropped = true
+	delete(ws.byID, id)
+	delete(ws.unmapped, id)
+}
+
 func (ws *watches) commit(d *cell.Delta) {
 	for _, p := range d.Rows.Ranges {
+		ws.notePlacement(&p)
 		delete(ws.unmapped, p.ID)
 		if ws.byID[p.ID] == nil {
 			ws.byID[p.ID] = &watch{newest: p.Range, started: p.Started}
@@ -68,12 +86,21 @@ func (ws *watches) commit(d *cell.Delta) {
 	}
 }
 
-// forget drops the ranges that a map has abandoned.
-func (ws *watches) forget(m *cell.Map) {
+// follow brings mapped up to date with a new map, and drops the ranges that it has abandoned or shows absorbed.
+func (ws *watches) follow(m *cell.Map) {
+	ws.mapped = ws.mapped[:0]
+	for i := range m.Ranges {
+		ws.mapped = append(ws.mapped, ws.byID[m.Ranges[i].ID])
+	}
+	if len(ws.byID) == len(ws.mapped) {
+		return
+	}
 	for id, w := range ws.byID {
-		if p, mapped := m.RangeAt(w.newest.Bounds); m.Abandons(w.newest.Bounds) && (!mapped || p.ID != id) {
-			delete(ws.byID, id)
-			delete(ws.unmapped, id)
+		if !m.Abandons(w.newest.Bounds) && m.AbsorbedBy(w.newest) == 0 {
+			continue
+		}
+		if p, mapped := m.RangeAt(w.newest.Bounds); !mapped || p.ID != id {
+			ws.drop(id)
 		}
 	}
 }
@@ -89,7 +116,7 @@ func (ws *watches) checkHistory(statusReport *cell.StatusReport, reports map[cel
 			continue
 		}
 		known := cmp.Or(w.trusted, &w.newest)
-		if s.Range.Generation <= known.Generation && s.Range.Bounds.Last >= known.Bounds.Last {
+		if s.Range.Generation <= known.Generation && (s.Range.Bounds.Last >= known.Bounds.Last || s.Range.Generation < known.Merged) {
 			continue
 		}
 		isGivenUp := s.AppliedEpoch < known.TrustEpoch
@@ -116,9 +143,31 @@ func hasMemberAfter(r *cell.Range, changed *cell.ReplicaStatusReport, reports ma
 	})
 }
 
-// observe takes in one replica's status report, and says whether it holds news.
-func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaStatusReport) (news bool) {
-	w := ws.byID[s.Range.ID]
+// observeAll takes in a node's replicas, and says whether they hold news. A node mostly lists the same ranges as before,
+// so the report keeps their watches, which saves a search of byID for each.
+func (ws *watches) observeAll(now time.Time, m *cell.Map, r *Report) (news bool) {
+	if len(r.watches) != len(r.StatusReport.Replicas) {
+		r.watches = make([]*watch, len(r.StatusReport.Replicas))
+	}
+	for i, w := range r.watches {
+		s := &r.StatusReport.Replicas[i]
+		if !w.isOf(s.Range.ID) {
+			w = ws.byID[s.Range.ID]
+			r.watches[i] = w
+		}
+		if w != nil || !m.Abandons(s.Range.Bounds) && m.AbsorbedBy(s.Range) == 0 {
+			news = ws.observe(now, w, r.Node, s) || news
+		}
+	}
+	return news
+}
+
+// isOf reports whether a watch that a report has kept, which may be nil, is still that of a range.
+func (w *watch) isOf(id cell.RangeID) bool { return w != nil && !w.dropped && w.newest.ID == id }
+
+// observe takes in one replica, whose watch is nil if it has none yet.
+func (ws *watches) observe(now time.Time, w *watch, from cell.NodeID, s *cell.ReplicaStatusReport) (news bool) {
+	ws.sawTrust = ws.sawTrust || s.Range.TrustEpoch != 0 || s.AppliedEpoch != 0 || cell.TrustEpochOf(s.Term) != 0
 	if w == nil {
 		if s.Range.Generation < 2 {
 			return false // No split made it: the replica is still waiting for its copy.
@@ -139,17 +188,19 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaStatu
 	leader := ws.leaderOf(now, w)
 	w.follow(now, from, s, leader == 0)
 	if s.Leader == from && w.leader == from {
+		before := w.recentLoad(ws.policy)
 		w.measure(now, s, ws.policy)
+		news = news || before <= ws.policy.SplitLoad && w.recentLoad(ws.policy) > ws.policy.SplitLoad
 	}
 	return news || ws.leaderOf(now, w) != leader
 }
 
 // advance takes a replica's generation if that is the newest.
 //
-// It never gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
+// Only a merge gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
 // one passes through higher generations than the map's, which lack its splits. See journal/1416.
 func (w *watch) advance(s *cell.ReplicaStatusReport) (changesMap bool) {
-	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last {
+	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last && s.Range.Merged <= w.newest.Generation {
 		return false
 	}
 	if s.Range.Generation > w.newest.Generation {
@@ -229,8 +280,8 @@ func (l lag) lasted(policy placement.Policy) bool {
 
 // lagging returns the nodes whose replicas are behind, and with recent, those
 // that were a moment ago. A node that is not steady gets no benefit of the doubt.
-func (ws *watches) lagging(now time.Time, id cell.RangeID, h *health, recent bool) (nodes []cell.NodeID) {
-	for _, l := range ws.byID[id].lags {
+func (ws *watches) lagging(now time.Time, w *watch, h *health, recent bool) (nodes []cell.NodeID) {
+	for _, l := range w.lags {
 		if (recent || !l.ended) && (l.lasted(ws.policy) || h.of(now, l.node) != placement.Steady) && !slices.Contains(nodes, l.node) {
 			nodes = append(nodes, l.node)
 		}
@@ -245,14 +296,34 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 	return w.leader
 }
 
+<<<<<<< HEAD
 func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
 	w := ws.byID[r.ID]
 	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
 	view.LargeBacklog = w.largeBacklog
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
+	w := ws.byID[r.ID]
+	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
+=======
+func (ws *watches) view(now time.Time, w *watch, r cell.Range, h *health) placement.Range {
+	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, w, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
+		view.RecentLoad = w.recentLoad(ws.policy)
+		view.HasRecentLoad = w.glance.age >= capacity.Window || view.RecentLoad > ws.policy.SplitLoad
 	}
 	return view
+}
+
+// recentLoad does not wait for the end of a window that is already sure to be above Policy.SplitLoad.
+func (w *watch) recentLoad(policy placement.Policy) int {
+	m := &w.glance
+	if float64(m.counted) > float64(policy.SplitLoad)*capacity.Window.Seconds() && m.elapsed > 0 {
+		return int(float64(m.counted) / m.elapsed.Seconds())
+	}
+	return m.load
 }
 
 // A meter measures a range's load over whole windows, so that the burst after a
@@ -265,6 +336,10 @@ type meter struct {
 
 	opened   time.Time // The present window.
 	commands uint64    // At that time.
+
+	// The present window so far.
+	counted uint64
+	elapsed time.Duration
 
 	load   int
 	middle keyspace.Position
@@ -279,4 +354,5 @@ func (m *meter) read(now time.Time, s *cell.ReplicaStatusReport, window time.Dur
 		m.load = int(float64(s.Commands-m.commands) / elapsed.Seconds())
 		m.opened, m.commands = now, s.Commands
 	}
+	m.counted, m.elapsed = s.Commands-m.commands, now.Sub(m.opened)
 }

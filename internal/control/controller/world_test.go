@@ -45,12 +45,11 @@ type world struct {
 
 type node struct {
 	cell.Node
-	m       *cell.Map
-	due     time.Time
-	sent    controller.Report
-	has     uint64
-	cut     bool // From the controller alone.
-	leaving bool
+	m        *cell.Map
+	due      time.Time
+	abridger controller.Abridger
+	cut      bool // From the controller alone.
+	leaving  bool
 }
 
 func newWorld(fatalf func(string, ...any), policy placement.Policy) *world {
@@ -136,7 +135,7 @@ func (w *world) up(id cell.NodeID) bool { return w.model.Node(id).Up }
 // restart begins a new run of a node's process.
 func (w *world) restart(n *node) {
 	n.Boot++
-	n.leaving, n.due = false, w.now
+	n.leaving, n.due, n.abridger = false, w.now, controller.Abridger{}
 	*w.model.Node(n.ID) = celltest.Node{Up: true, DiskFull: w.model.Node(n.ID).DiskFull}
 }
 
@@ -165,18 +164,17 @@ func (w *world) report(n *node) {
 	if w.model.Node(n.ID).Stuck {
 		r.Stuck, r.StatusReport = "its disk hangs", cell.StatusReport{}
 	}
-	if !reflect.DeepEqual(r.StatusReport, n.sent.StatusReport) || n.Boot != n.sent.Boot {
-		n.sent.Serial++
+	abridged := n.abridger.Abridge(r)
+	reply, news := w.core.Report(w.now, abridged)
+	if reply.Next == 0 && abridged.Base != abridged.Serial { // A change does not wait a tick for a new controller.
+		n.abridger.Acknowledge(0)
+		reply, news = w.core.Report(w.now, n.abridger.Abridge(r))
 	}
-	r.Serial, r.Same = n.sent.Serial, r.Stuck == "" && n.has == n.sent.Serial
-	if n.sent = r; r.Same {
-		r.StatusReport = cell.StatusReport{}
-	}
-	reply, news := w.core.Report(w.now, r)
+	n.abridger.Acknowledge(reply.Has)
 	if news {
 		w.stepDue = w.now
 	}
-	n.m, n.due, n.has = n.m.Apply(reply.Delta), w.now.Add(reply.Next), reply.Has
+	n.m, n.due = n.m.Apply(reply.Delta), w.now.Add(reply.Next)
 	w.model.Learn(n.ID, n.m)
 	for _, order := range reply.Orders {
 		w.model.Order(n.ID, order)
@@ -187,7 +185,11 @@ func (w *world) status() adminapi.Status {
 	if w.appoint(); w.core == nil {
 		return adminapi.Status{}
 	}
-	return w.core.Status(w.now, true)
+	status := w.core.Status(w.now, true)
+	if thorough := w.core.StatusOfEveryRange(w.now); !reflect.DeepEqual(status, thorough) {
+		w.fatalf("status is %+v, but an examination of every range gives %+v", status, thorough)
+	}
+	return status
 }
 
 // settle runs until the cell is settled, and reports whether that came in time.

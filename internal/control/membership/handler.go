@@ -6,6 +6,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -38,10 +39,13 @@ func (m *Member) Handler() http.Handler {
 		adminapi.MethodReadiness.Serve(m.readiness),
 		adminapi.MethodTables.Serve(m.tables),
 		adminapi.MethodCreateTable.Serve(m.createTable),
+		adminapi.MethodAlterTable.Serve(m.alterTable),
+		adminapi.MethodCreateInventory.Serve(m.createInventory),
 		forward(m, adminapi.MethodCheckTables),
 		forward(m, adminapi.MethodDrain),
 		adminapi.MethodRemove.Serve(m.remove),
 		forward(m, adminapi.MethodMaintain),
+		adminapi.MethodAdvance.Serve(func(_ context.Context, to release.Stage) (none, error) { return nil, m.Advance(to) }),
 		adminapi.MethodWaits.Serve(m.waits),
 		adminapi.MethodTrust.Serve(m.trust),
 		adminapi.MethodVouchForDisk.Serve(m.vouchForDisk),
@@ -56,6 +60,10 @@ func (m *Member) Handler() http.Handler {
 	peer("rivalry", adminapi.Serve(m.answerRivalry))
 	peer("status-report", adminapi.Serve(func(ctx context.Context, _ none) (controller.Report, error) {
 		return m.makeReport(ctx, greetTimeout), nil
+	}))
+	peer("refresh-map", adminapi.Serve(m.refreshMap))
+	peer("abridged-report", adminapi.Serve(func(ctx context.Context, _ none) (controller.Report, error) {
+		return new(controller.Abridger).Abridge(m.makeReport(ctx, greetTimeout)), nil
 	}))
 	for method, h := range m.controllerMethods() {
 		peer("controller/"+method, h)

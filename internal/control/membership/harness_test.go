@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/control/membership"
+	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/cell/celltest"
@@ -83,7 +84,7 @@ func (f *fleet) add(count int) {
 		i := len(f.nodes) + 1
 		n := &node{disk: vfs.NewCrashableMem(), Config: membership.Config{
 			Name: fmt.Sprint("n", i), Addr: fmt.Sprint("host", i, ":1"), Domain: fmt.Sprint("rack", i%3),
-			Cell: "east-1", Region: "east", Dir: "/",
+			Cell: "east-1", Region: "east", Dir: "/", Policy: placement.Policy{RangesPerNode: 2},
 		}}
 		if i > 1 {
 			n.Join = []string{"host1:1"}

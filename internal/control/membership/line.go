@@ -14,7 +14,6 @@ import (
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
-	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A line carries one node's reports to the controller and the replies back, as
@@ -63,8 +62,8 @@ func (l *line) exchange(report controller.Report, deadline time.Time) (reply con
 	return reply, err
 }
 
-// lineProtocol has the version, because a controller of protocol 11 would switch to its own without asking for ours.
-var lineProtocol = fmt.Sprintf("cellstone-reports/%d", wire.NodeVersion)
+// lineProtocol has a number, because a controller of protocol 11 would switch to its own without asking for ours.
+const lineProtocol = "cellstone-reports/12"
 
 // openLine connects to the node that is thought to be the controller.
 func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Time) (*line, error) {

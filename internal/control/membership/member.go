@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -150,7 +151,12 @@ type Member struct {
 	processes    processTable
 	fleet        fleetBinding
 	trusts       trustWatch
+<<<<<<< HEAD
 	givenUp      *givenUp // The folder's mark when the process began, or nil.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	stage        stageKeeper
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -167,6 +173,7 @@ type Member struct {
 
 	cellController atomic.Pointer[controller.Runner] // Nil unless it runs here.
 	finder         finder
+	guessing       singleflight.Group
 	statusPoller   statusPoller
 	farewell       signal // The controller knows that this node is leaving.
 	report         signal // Asks for an early report.
@@ -192,6 +199,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 
 		fleetMapUnsaved: newSignal(),
 		unconfirmed:     newSignal(),
+		stage:           stageKeeper{callers: map[*caller]bool{}},
 		trusts:          trustWatch{doubt: newSignal(), verdict: make(chan error, 1)},
 	}
 	m.processes.init()
@@ -203,7 +211,16 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	if err := m.identity.check(cfg); err != nil {
 		return nil, err
 	}
+<<<<<<< HEAD
 	if m.givenUp, err = m.folder.givenUpMark(); err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if err := m.folder.checkNotGivenUp(); err != nil {
+=======
+	if err := m.loadStage(); err != nil {
+		return nil, err
+	}
+	if err := m.folder.checkNotGivenUp(); err != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return nil, err
 	}
 	if m.givenUp != nil && m.givenUp.Saved {

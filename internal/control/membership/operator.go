@@ -21,9 +21,17 @@ func (m *Member) Status(ctx context.Context) (status adminapi.Status, _ error) {
 	if m.Map() == nil {
 		return status, m.errNotJoined()
 	}
+<<<<<<< HEAD
 	err := m.askController(ctx, briefly, "status", nil, &status)
 	if err == nil {
 		return status, nil
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if m.askController(ctx, briefly, "status", nil, &status) != nil {
+		status = m.guess(ctx).Status(time.Now(), false)
+=======
+	if m.askController(ctx, m.patienceForEveryRange(), "status", nil, &status) != nil {
+		status = m.guess(ctx).Status(time.Now(), false)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	if ctx.Err() != nil {
 		return status, err // No node could be asked, so a guess would show them all as silent.
@@ -42,15 +50,33 @@ func (m *Member) controllerHasMajority(ctx context.Context) bool {
 }
 
 func (m *Member) ranges(ctx context.Context, _ none) (ranges []adminapi.RangeStatus, _ error) {
-	if m.askController(ctx, briefly, "ranges", nil, &ranges) != nil {
+	if m.askController(ctx, m.patienceForEveryRange(), "ranges", nil, &ranges) != nil {
 		ranges = m.guess(ctx).Ranges(time.Now())
 	}
 	return ranges, nil
 }
 
+// patienceForEveryRange is for a question whose cost can grow with the map. To give up on the controller costs far more.
+func (m *Member) patienceForEveryRange() patience {
+	const perRange = 20 * time.Microsecond
+	return patience{attempt: briefly.attempt + time.Duration(len(m.Map().Ranges))*perRange, search: briefly.search}
+}
+
 // guess does without a controller, by asking the nodes themselves. Those that do
-// not answer in time are shown as suspect.
+// not answer in time are shown as suspect. Callers at the same time share the answers.
 func (m *Member) guess(ctx context.Context) *controller.Core {
+	var reports []controller.Report
+	if ctx.Err() == nil {
+		shared, _, _ := m.guessing.Do("", func() (any, error) { return m.askEveryNode(context.WithoutCancel(ctx)), nil })
+		reports = shared.([]controller.Report)
+	}
+	core := controller.Guess(time.Now(), m.Map(), m.cfg.Policy, reports)
+	cellTime, _ := m.plane.CellTime()
+	core.SetCellTime(time.Now(), cellTime)
+	return core
+}
+
+func (m *Member) askEveryNode(ctx context.Context) []controller.Report {
 	ctx, cancel := context.WithTimeout(ctx, 3*greetTimeout)
 	defer cancel()
 	current := m.Map()
@@ -58,14 +84,10 @@ func (m *Member) guess(ctx context.Context) *controller.Core {
 	for _, n := range current.Nodes {
 		addrs = append(addrs, n.Addr)
 	}
-	reports := slices.Collect(gather(ctx, addrs, func(ctx context.Context, addr string) (r controller.Report, err error) {
-		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "status-report"), nil, &r)
+	return slices.Collect(gather(ctx, addrs, func(ctx context.Context, addr string) (r controller.Report, err error) {
+		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "abridged-report"), nil, &r)
 		return r, err
 	}))
-	core := controller.Guess(time.Now(), current, m.cfg.Policy, reports)
-	cellTime, _ := m.plane.CellTime()
-	core.SetCellTime(time.Now(), cellTime)
-	return core
 }
 
 // tables answers from the cached map if the metadata range cannot confirm it.
@@ -74,24 +96,47 @@ func (m *Member) tables(ctx context.Context, _ none) ([]adminapi.TableSpec, erro
 	if err != nil {
 		current = m.Map()
 	}
+	return specsOf(current), nil
+}
+
+func specsOf(current *cell.Map) []adminapi.TableSpec {
 	tables := []adminapi.TableSpec{}
 	oldestFirst := func(a, b cell.Table) int { return cmp.Compare(a.Changed, b.Changed) }
 	for _, t := range slices.SortedStableFunc(slices.Values(current.Tables), oldestFirst) {
 		if !t.Copy {
-			tables = append(tables, adminapi.TableSpec{Name: t.Name, Replicas: t.Replicas})
+			tables = append(tables, adminapi.SpecOfCellTable(t))
 		}
 	}
-	return tables, nil
+	return tables
 }
 
 // createTable returns once the table serves.
 func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none, error) {
-	if len(spec.Regions) > 0 || spec.LagLimit != 0 {
-		return nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so its tables have no regions and no lag limit", m.cfg.Cell)
+	if err := spec.CheckForLoneCell(m.cfg.Cell); err != nil {
+		return nil, err
 	}
+	return m.provideTable(ctx, "create-table", spec)
+}
+
+// provideTable has a method of the controller make a table, and waits until that serves.
+func (m *Member) provideTable(ctx context.Context, method string, spec adminapi.TableSpec) (none, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+<<<<<<< HEAD
 	if err := m.askForChange(ctx, "create-table", spec, adminapi.CodeNotReady); err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	err := m.askController(ctx, patiently, "create-table", spec, nil)
+	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
+		err = m.askController(ctx, patiently, "create-table", spec, nil)
+	}
+	if err != nil {
+=======
+	err := m.askController(ctx, patiently, method, spec, nil)
+	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
+		err = m.askController(ctx, patiently, method, spec, nil)
+	}
+	if err != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return nil, err
 	}
 	for m.askController(ctx, patiently, "await-table", spec.Name, nil) != nil {

@@ -4,21 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // A reporter is the state of keepReporting, and belongs to its goroutine.
 type reporter struct {
 	*Member
-	line   *line
-	last   cell.StatusReport
-	serial uint64 // Of last.
-	has    uint64 // The serial that the controller holds.
-	slow   int    // How often the time that a reply is given has been doubled.
+	line     *line
+	abridger controller.Abridger
+	slow     int // How often the time that a reply is given has been doubled.
 }
 
 // keepReporting reports when the controller asks, and early if something changes.
@@ -63,10 +61,16 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 	if r.addressOf(to) == "" {
 		return 0, errNoController
 	}
+<<<<<<< HEAD
 	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
 	if err := ctx.Err(); err != nil {
 		return 0, err // The node is stopping, so a report that was cut short does not show that it is stuck.
 	}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
+=======
+	report := r.abridger.Abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	sent := time.Now()
 	reply, err := r.deliver(ctx, to, report)
 	if r.finder.called(to, err == nil); err != nil {
@@ -79,7 +83,13 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 	if reply.CellTime != 0 {
 		r.plane.FollowCellTime(reply.CellTime, sent)
 	}
-	r.has = reply.Has
+	r.abridger.Acknowledge(reply.Has)
+	if reply.Deferred {
+		return reply.Next, nil
+	}
+	if err := r.Advance(reply.Stage); err != nil {
+		r.log.Warn("this node holds up an upgrade", "error", err)
+	}
 	r.takeNews(reply.News)
 	for _, order := range reply.Orders {
 		r.plane.Order(order)
@@ -115,21 +125,8 @@ func (r *reporter) deliver(ctx context.Context, to cell.NodeID, report controlle
 
 func (r *reporter) hangUp() {
 	r.line.close()
-	r.line, r.has = nil, 0
-}
-
-// abridge numbers a report's status report, and leaves it out if the controller has it.
-func (r *reporter) abridge(report controller.Report) controller.Report {
-	if report.Stuck != "" {
-		return report
-	}
-	if r.serial == 0 || !reflect.DeepEqual(report.StatusReport, r.last) {
-		r.last, r.serial = report.StatusReport, r.serial+1
-	}
-	if report.Serial, report.Same = r.serial, r.has == r.serial; report.Same {
-		report.StatusReport = cell.StatusReport{}
-	}
-	return report
+	r.line = nil
+	r.abridger.Acknowledge(0)
 }
 
 func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controller.Report {
@@ -142,6 +139,8 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controll
 	case statusReport.DiskHung && !statusReport.SlowTogether:
 		report.Stuck = "its disk hangs"
 	default:
+		statusReport.Build, _ = release.Build()
+		statusReport.Protocols = release.Own()
 		report.StatusReport = statusReport
 		m.trusts.noteStatusReport(&statusReport)
 	}

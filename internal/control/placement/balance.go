@@ -11,6 +11,7 @@ import (
 // Choosing a move reads the whole table, so a plan starts only a few.
 const movesPerPlan = 4
 
+<<<<<<< HEAD
 // balance starts moves that even out a table's replicas. It leaves half the
 // budget for repair, and yields to any repair that waits.
 func (r *round) balance(table []Range) {
@@ -19,11 +20,46 @@ func (r *round) balance(table []Range) {
 	limit := min((r.budget+1)/2, r.running+movesPerPlan)
 	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
 		rng, to := r.evenReplicas(table, movable, r.receivesUnhurried)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// balance starts moves that even out a table's replicas. It leaves half the
+// budget for repair, and yields to any repair that waits.
+func (r *round) balance(table []Range) {
+	queued := slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
+	movable := func(rng *Range) bool { return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) }
+	receives := func(n *Node) bool { return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n) }
+	limit := min((r.budget+1)/2, r.running+movesPerPlan)
+	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
+		rng, to := r.evenReplicas(table, movable, receives)
+=======
+// balance starts moves that even out a table's replicas, and reports whether it needs no more.
+func (r *round) balance(table []Range) (even bool) {
+	for limit := r.balanceLimit(); r.mayBalance() && r.running < limit; {
+		rng, to := r.evenReplicas(table, r.movable, r.receives)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if rng == nil {
-			return
+			return true
 		}
 		r.startMove(rng, to)
 	}
+	return false
+}
+
+// mayBalance has moves that can wait yield to any repair that waits.
+func (r *round) mayBalance() bool {
+	return r.plan.Brake.Level != Stopped && !slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
+}
+
+// balanceLimit returns how many moves may be under way once those that can wait have been started. It leaves half the
+// budget for repair.
+func (r *round) balanceLimit() int { return min((r.budget+1)/2, r.running+movesPerPlan) }
+
+// movable and receives choose the ranges and the nodes for moves that can wait.
+func (r *round) movable(rng *Range) bool {
+	return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader))
+}
+
+func (r *round) receives(n *Node) bool {
+	return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n)
 }
 
 func (r *round) repairIsQueued() bool {
@@ -36,8 +72,8 @@ func (r *round) receivesUnhurried(n *Node) bool {
 }
 
 // evenReplicas finds a range, and new voters for it, that take one replica from
-// a node to another that holds at least two fewer. Each such move lowers the
-// sum of the squares of the counts, so balancing ends, and never undoes itself.
+// a node to another that holds clearly less. Each such move lowers the
+// sum of the squares of the weights, so balancing ends, and never undoes itself.
 func (b *board) evenReplicas(table []Range, movable func(*Range) bool, receives func(*Node) bool) (*Range, []cell.NodeID) {
 	id, most := table[0].table(), 0
 	for i := range b.Nodes {
@@ -87,16 +123,30 @@ func (b *board) donate(table []Range, receiver *Node, movable func(*Range) bool)
 		}
 		for _, replica := range rng.Replicas {
 			donor := replica.ID.Node()
-			gap := b.replicas[holding{donor, rng.table()}] - b.replicas[holding{receiver.ID, rng.table()}]
-			if gap < 2 || !movable(rng) {
+			if !b.evensOut(rng, donor, receiver.ID) || !movable(rng) {
 				continue
 			}
 			staying := without(rng.voters(), donor)
 			if b.inDomain(staying, receiver.Domain) < domainLimit(len(rng.Replicas)) {
-				choice.offer(donation{rng, append(staying, receiver.ID)},
-					cost{-gap, oneIf(donor == rng.Leader), b.strangers(receiver.ID, staying), -b.total[donor]})
+				gap, leads, strangers := b.gap(rng.table(), donor, receiver.ID), oneIf(donor == rng.Leader), b.strangers(receiver.ID, staying)
+				price := cost{-gap, leads, strangers, -b.total[donor]}
+				if b.byWidth { // A range that has begun to leave its copyset goes first, so that the new copysets are disjoint too.
+					price = cost{-(gap + weightNoise/2) / weightNoise, b.heldBy(rng.table(), staying), strangers, leads}
+				}
+				choice.offer(donation{rng, append(staying, receiver.ID)}, price)
 			}
 		}
 	}
 	return choice.value.rng, choice.value.to
+}
+
+// weightNoise is more than the rounding of weights adds up to on one node.
+const weightNoise = 64
+
+// heldBy returns how much of a table some nodes hold together.
+func (b *board) heldBy(table keyspace.TableID, nodes []cell.NodeID) (sum int) {
+	for _, id := range nodes {
+		sum += b.replicas[holding{id, table}]
+	}
+	return sum
 }

@@ -2,9 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
@@ -13,16 +15,19 @@ import (
 // from sending everything to the same empty node.
 type board struct {
 	View
+	byWidth bool // See weight.
 	byID    map[cell.NodeID]*Node
 	domains [][]*Node // The nodes that can receive a replica.
 	absent  [][]*Node // Those that are used if these are too few. See newLayoutBoard.
 	tables  [][]Range // Each table's ranges, without the metadata range.
 
-	replicas map[holding]int
+	extents  map[keyspace.TableID]*extent
+	replicas map[holding]int // By weight.
 	leaders  map[holding]int
-	total    map[cell.NodeID]int // Replicas of all tables.
-	copying  map[cell.NodeID]int // Moves that the node sends or receives.
-	peers    map[[2]cell.NodeID]bool
+	total    map[cell.NodeID]int    // Replicas of all tables.
+	bytes    map[cell.NodeID]uint64 // What it holds now.
+	copying  map[cell.NodeID]int    // Moves that the node sends or receives.
+	peers    map[pair]bool
 }
 
 // Tables are evened out one by one, since any one may carry all the load.
@@ -31,13 +36,15 @@ type holding struct {
 	table keyspace.TableID
 }
 
-func newBoard(v View) *board {
+func newBoard(v View, p Policy) *board {
 	b := &board{
 		View:     v,
+		byWidth:  p.followsLoad(),
 		byID:     make(map[cell.NodeID]*Node, len(v.Nodes)),
 		replicas: map[holding]int{},
 		leaders:  map[holding]int{},
 		total:    map[cell.NodeID]int{},
+		bytes:    map[cell.NodeID]uint64{},
 		copying:  map[cell.NodeID]int{},
 	}
 	b.indexNodes()
@@ -70,11 +77,17 @@ func (b *board) byDomain(test func(*Node) bool) (groups [][]*Node) {
 }
 
 func (b *board) indexRanges() {
+	if b.byWidth {
+		b.sumExtents()
+	}
 	start := 0
 	for i := range b.Ranges {
 		r := &b.Ranges[i]
-		b.count(r.table(), r.voters(), +1)
+		b.count(r.table(), r.voters(), b.weight(r.Bounds))
 		b.leaders[holding{r.Leader, r.table()}]++
+		for _, replica := range r.Replicas {
+			b.bytes[replica.ID.Node()] += r.Bytes
+		}
 		if i+1 < len(b.Ranges) && b.Ranges[i+1].table() == r.table() {
 			continue
 		}
@@ -83,6 +96,67 @@ func (b *board) indexRanges() {
 		}
 		start = i + 1
 	}
+}
+
+// meanWeight is the weight of a range that is as wide as the others of its table are on average.
+const meanWeight = 1 << 16
+
+// An extent sums up the ranges of one table, in all the copies of it that the cell has.
+type extent struct {
+	ranges int
+	width  float64
+}
+
+// sumExtents gives the copies of a table one extent. Otherwise the splits of a surge would add weight to their own copy
+// alone, and replicas would be moved at the peak.
+func (b *board) sumExtents() {
+	b.extents = map[keyspace.TableID]*extent{}
+	byName, tables := map[string]*extent{}, cell.Map{Tables: b.Tables}
+	for i := range b.Ranges {
+		bounds := b.Ranges[i].Bounds
+		sum := b.extents[bounds.Table]
+		if sum == nil {
+			sum = new(extent)
+			if table, _ := tables.TableByID(bounds.Table); table.Copy && !isSharded(table.Name) {
+				sum = cmp.Or(byName[table.Name], sum)
+				byName[table.Name] = sum
+			}
+			b.extents[bounds.Table] = sum
+		}
+		sum.ranges++
+		sum.width += widthOf(bounds)
+	}
+}
+
+// isSharded reports whether each copy of a table has one tag, so that its width says nothing of its load.
+func isSharded(name string) bool {
+	_, kind, _ := inventory.SplitTableName(name)
+	return kind == inventory.Items
+}
+
+// weight returns how much a replica counts when nodes are evened out. Ranges that follow the load differ in width, and count
+// by it. A fleet's copies are evened out together, and a table with more bytes or load counts for more, as it has more ranges.
+func (b *board) weight(bounds keyspace.Bounds) int {
+	if !b.byWidth {
+		return 1
+	}
+	all, ok := b.extents[bounds.Table]
+	if !ok {
+		return meanWeight // It is being laid out.
+	}
+	return max(1, int(math.Round(meanWeight*float64(all.ranges)*widthOf(bounds)/all.width)))
+}
+
+func widthOf(bounds keyspace.Bounds) float64 { return float64(bounds.Last-bounds.First) + 1 }
+
+// evensOut reports whether nodes would be clearly more even if a replica of a range went from one to another.
+func (b *board) evensOut(r *Range, from, to cell.NodeID) bool {
+	return 2*b.gap(r.table(), from, to) >= 3*b.weight(r.Bounds)
+}
+
+// gap returns how much more of a table one node holds than another.
+func (b *board) gap(table keyspace.TableID, fuller, emptier cell.NodeID) int {
+	return b.replicas[holding{fuller, table}] - b.replicas[holding{emptier, table}]
 }
 
 func (b *board) count(table keyspace.TableID, nodes []cell.NodeID, n int) {
@@ -94,8 +168,8 @@ func (b *board) count(table keyspace.TableID, nodes []cell.NodeID, n int) {
 
 // countMove counts a range as if it were on other voters.
 func (b *board) countMove(r *Range, to []cell.NodeID) {
-	b.count(r.table(), r.voters(), -1)
-	b.count(r.table(), to, +1)
+	b.count(r.table(), r.voters(), -b.weight(r.Bounds))
+	b.count(r.table(), to, b.weight(r.Bounds))
 }
 
 // countHandover counts a range as if it had another leader.
@@ -150,13 +224,13 @@ func (b *board) spread(voters []cell.NodeID) bool {
 // fewer peers to send larger batches to.
 func (b *board) strangers(id cell.NodeID, nodes []cell.NodeID) (n int) {
 	if b.peers == nil {
-		b.peers = map[[2]cell.NodeID]bool{}
+		b.peers = map[pair]bool{}
 		for i := range b.Ranges {
 			b.introduce(b.Ranges[i].voters())
 		}
 	}
 	for _, other := range nodes {
-		if !b.peers[[2]cell.NodeID{min(id, other), max(id, other)}] {
+		if !b.peers[pairOf(id, other)] {
 			n++
 		}
 	}
@@ -169,7 +243,7 @@ func (b *board) introduce(nodes []cell.NodeID) {
 	}
 	for i, id := range nodes {
 		for _, other := range nodes[:i] {
-			b.peers[[2]cell.NodeID{min(id, other), max(id, other)}] = true
+			b.peers[pairOf(id, other)] = true
 		}
 	}
 }

@@ -20,22 +20,31 @@ var ErrTooFewDomains = errors.New("too few domains")
 
 // Layout returns the ranges of a new table, with IDs from first upward.
 //
-// The nodes are dealt into disjoint copysets, and each node leads an equal
-// share of its set's ranges. The result is even enough that no plan moves it.
+// The nodes are dealt into disjoint copysets, which get equal numbers of
+// ranges. The result is even enough that no plan moves it.
 func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Range, error) {
 	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
+<<<<<<< HEAD
 	b := newLayoutBoard(v, table.Replicas)
 	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	b := newBoard(v)
+	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
+=======
+	b := newBoard(v, p)
+	seeds := b.deal(table.Replicas, p.RangesPerNode)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	seeds = seeds[:min(len(seeds), MaxNewRanges)]
+	weight := b.weight(slice(table.ID, 0, len(seeds)))
 	for _, seed := range seeds {
-		b.count(table.ID, seed, +1)
+		b.count(table.ID, seed, weight)
 	}
 	ranges := make([]Range, len(seeds))
 	for i, seed := range seeds {
 		voters := b.complete(table.ID, seed, table.Replicas, anyNode)
-		b.count(table.ID, voters[len(seed):], +1)
+		b.count(table.ID, voters[len(seed):], weight)
 		b.introduce(voters)
 		ranges[i] = Range{Range: cell.NewRange(first+cell.RangeID(i), slice(table.ID, i, len(seeds)), voters), Leader: voters[0]}
 	}
@@ -44,42 +53,82 @@ func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Rang
 	return leaderFirst(ranges), nil
 }
 
+// busyStreamRanges is about how many receivers and workers a busy cell has.
+const busyStreamRanges = 32
+
 // LayoutCopy is Layout for a copy, which gets a share of the ranges that a whole
-// table would. Copies take the nodes in turn, and are evened out together.
-func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.RangeID) (ranges []cell.Range, err error) {
+// table would, and no fewer than least unless that is over two for each node. Copies take the nodes in turn, and are evened out together.
+func LayoutCopy(v View, p Policy, table cell.Table, share float64, least int, first cell.RangeID) (ranges []cell.Range, err error) {
 	if fleet.IsSystem(table.ID) {
-		return layOutJobs(v, table, first)
+		return layOutJobs(v, p, table, first)
 	}
 	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
+<<<<<<< HEAD
 	b := newLayoutBoard(v, table.Replicas)
 	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	b := newBoard(v)
+	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
+=======
+	b := newBoard(v, p)
+	seeds := b.deal(table.Replicas, p.RangesPerNode)
+	wanted := int(math.Round(share * float64(len(seeds))))
+	if p.followsLoad() {
+		// Half of what a cell holds is standbys. Its homes alone must go round the copysets, because only they run commands.
+		if table.ID != fleet.StreamTable {
+			wanted = int(math.Round(min(2*share, 1) * float64(len(seeds))))
+		} else { // Every byte that a stream brings is stored there first.
+			wanted = max(wanted, min(len(seeds), busyStreamRanges))
+		}
+		wanted = max(wanted, min(least, 2*b.storageNodes()))
+	}
+	return b.layOutParts(table, seeds, wanted, first), nil
+}
+
+// layOutParts divides a copy into about as many ranges as are wanted, which take the seeds in turn.
+func (b *board) layOutParts(table cell.Table, seeds [][]cell.NodeID, wanted int, first cell.RangeID) (ranges []cell.Range) {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	group, turn := groupOf(table.ID), 0
-	for i := range v.Ranges {
-		turn += oneIf(v.Ranges[i].table() == group)
+	for i := range b.Ranges {
+		turn += oneIf(b.Ranges[i].table() == group)
 	}
 	for _, part := range table.Parts {
-		n := min(max(1, int(math.Round(share*float64(len(seeds))))/len(table.Parts)), MaxNewRanges/len(table.Parts))
+		n := min(max(1, wanted/len(table.Parts)), MaxNewRanges/len(table.Parts))
 		for i := range n {
 			voters := b.complete(group, seeds[(turn+len(ranges))%len(seeds)], table.Replicas, anyNode)
-			b.count(group, voters, +1)
+			b.count(group, voters, b.weight(part.Slice(i, n)))
 			b.introduce(voters)
-			ranges = append(ranges, cell.NewRange(first+cell.RangeID(len(ranges)), slicePart(part, i, n), voters))
+			ranges = append(ranges, cell.NewRange(first+cell.RangeID(len(ranges)), part.Slice(i, n), voters))
 		}
 	}
-	return ranges, nil
+	return ranges
 }
 
 // layOutJobs gives a copy of the table of jobs one range for each part, on the metadata range's voters. See jobs.go.
+<<<<<<< HEAD
 func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
 	if !v.canStart(table.Replicas) {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
+	if !v.Fits(table.Replicas, (*Node).available) {
+=======
+func layOutJobs(v View, p Policy, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
+	if !v.Fits(table.Replicas, (*Node).available) {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return nil, ErrTooFewDomains
 	}
+<<<<<<< HEAD
 	b := newLayoutBoard(v, mostMetadataVoters)
 	if v.Fits(table.Replicas, (*Node).available) {
 		b.absent = nil // The plan adds the other voters once it can.
 	}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	b := newBoard(v.withoutSickNodesIfPossible(mostMetadataVoters))
+=======
+	b := newBoard(v.withoutSickNodesIfPossible(mostMetadataVoters), p)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	group := groupOf(table.ID)
 	voters := b.complete(group, b.seedForJobs(mostMetadataVoters), mostMetadataVoters, anyNode)
 	if voters == nil || b.absent != nil && !v.canStart(mostMetadataVoters) {
@@ -146,15 +195,6 @@ func (v View) withoutSickNodesIfPossible(replicas int) View {
 	return v
 }
 
-// slicePart returns the i-th of n nearly equal slices of a part.
-func slicePart(part keyspace.Bounds, i, n int) keyspace.Bounds {
-	step := (part.Last - part.First) / keyspace.Position(n)
-	if part.First += keyspace.Position(i) * step; i < n-1 {
-		part.Last = part.First + step - 1
-	}
-	return part
-}
-
 // deal returns, for each range of a new table, its leader and then the rest of
 // the leader's copyset. The last sets are short if the nodes do not go round.
 func (b *board) deal(replicas, perNode int) (seeds [][]cell.NodeID) {
@@ -162,6 +202,12 @@ func (b *board) deal(replicas, perNode int) (seeds [][]cell.NodeID) {
 	for piles := slices.Clone(b.domains); len(piles) > 0; {
 		sets = append(sets, draw(piles, replicas))
 		piles = slices.DeleteFunc(piles, func(pile []*Node) bool { return len(pile) == 0 })
+	}
+	if perNode == 0 {
+		for i, set := range sets { // The leaders take the domains in turn, so that the loss of one stalls only its share.
+			at := (i + 1) % len(set) // The first node of all leads the metadata range.
+			seeds = append(seeds, slices.Concat(set[at:], set[:at]))
+		}
 	}
 	for range perNode {
 		for _, set := range sets {

@@ -81,7 +81,7 @@ func TestLayoutShapes(t *testing.T) {
 		for i := range nodes {
 			racks = append(racks, i%domains)
 		}
-		ranges, err := placement.Layout(viewOf(racks), placement.Policy{}, cell.Table{ID: 1, Replicas: replicas}, 2)
+		ranges, err := placement.Layout(viewOf(racks), placement.Policy{RangesPerNode: 2}, cell.Table{ID: 1, Replicas: replicas}, 2)
 		if err != nil {
 			return "error: " + err.Error()
 		}
@@ -114,10 +114,10 @@ func TestANodeWithASlowDiskGetsANewTableOnlyIfItIsNeeded(t *testing.T) {
 	table := cell.Table{ID: 1, Replicas: 3, Parts: []keyspace.Bounds{keyspace.Whole(1)}}
 	layouts := map[string]func(placement.View) ([]cell.Range, error){
 		"table": func(v placement.View) ([]cell.Range, error) {
-			return placement.Layout(v, placement.Policy{}, table, 2)
+			return placement.Layout(v, placement.Policy{RangesPerNode: 2}, table, 2)
 		},
 		"copy": func(v placement.View) ([]cell.Range, error) {
-			return placement.LayoutCopy(v, placement.Policy{}, table, 1, 2)
+			return placement.LayoutCopy(v, placement.Policy{RangesPerNode: 2}, table, 1, 0, 2)
 		},
 	}
 	firstNodeUnwell := func(sick bool, domains ...int) placement.View {

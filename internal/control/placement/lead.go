@@ -46,7 +46,7 @@ func (r *round) lead(rng *Range) {
 	var to cell.NodeID
 	if _, recent := r.handovers[rng.ID]; !r.node(rng.Leader).mayLead() {
 		to = r.successor(rng, anyNode)
-	} else if !recent && rng.ID != cell.GroupRange && !r.shaken[rng.Leader] {
+	} else if !recent && rng.ID != cell.GroupRange && !r.shaken[rng.Leader] && !r.isLedByLoad(rng) {
 		to = r.evenLeader(rng, func(n *Node) bool { return n.Health == Steady })
 	}
 	if to != 0 {

@@ -135,8 +135,7 @@ func (r *round) resume(rng *Range) []cell.NodeID {
 	choice := best[[]cell.NodeID]{value: voters}
 	for _, id := range voters {
 		to := append(without(voters, id), learners[0])
-		gain := r.replicas[holding{id, rng.table()}] - r.replicas[holding{learners[0], rng.table()}]
-		improves := gain >= 2
+		gain, improves := r.gap(rng.table(), id, learners[0]), r.evensOut(rng, id, learners[0])
 		if rng.holdsJobs() {
 			wanted := r.plannedMetadataVoters()
 			improves = slices.Contains(wanted, learners[0]) && !slices.Contains(wanted, id)

@@ -46,6 +46,7 @@ const (
 // the budget before any status report shows it. That memory is only a convenience: a
 // new Planner works out what to do with whatever it finds half done.
 type Planner struct {
+<<<<<<< HEAD
 	policy     Policy
 	moves      map[cell.RangeID]move
 	splits     map[cell.RangeID]cell.Order
@@ -53,6 +54,25 @@ type Planner struct {
 	cutLinks   map[Link]time.Time        // When a move was last called off because of each.
 	shortSince map[cell.NodeID]time.Time // See noteShortages.
 	spareIDs   []cell.RangeID
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	policy    Policy
+	moves     map[cell.RangeID]move
+	splits    map[cell.RangeID]cell.Order
+	handovers map[cell.RangeID]handover
+	cutLinks  map[Link]time.Time // When a move was last called off because of each.
+	spareIDs  []cell.RangeID
+=======
+	policy    Policy
+	moves     map[cell.RangeID]move
+	splits    map[cell.RangeID]cell.Order
+	handovers map[cell.RangeID]handover
+	cutLinks  map[Link]time.Time // When a move was last called off because of each.
+	spareIDs  []cell.RangeID
+
+	// See surge.go.
+	surges     []measuredLoad
+	capacities map[cell.NodeID]measuredLoad
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // NewPlanner returns a Planner that has ordered nothing.
@@ -63,6 +83,8 @@ func NewPlanner(p Policy) *Planner {
 		splits:    map[cell.RangeID]cell.Order{},
 		handovers: map[cell.RangeID]handover{},
 		cutLinks:  map[Link]time.Time{},
+
+		capacities: map[cell.NodeID]measuredLoad{},
 	}
 }
 
@@ -85,11 +107,17 @@ type round struct {
 	// The nodes that have just taken over a range after a failure. They keep what
 	// they lead for now, while clients work off the backlog of one stall.
 	shaken map[cell.NodeID]bool
+
+	sharedBytes   sharing                          // See isCrowded.
+	shareLimit    uint64                           // The most that two nodes should share.
+	merges        map[cell.RangeID]cell.Generation // See cell.Order.MergeInto.
+	copysetCounts map[int]int                      // How many disjoint copysets of each size the nodes make. See fewestRanges.
 }
 
 // Plan decides what should be under way. The most urgent work chooses first.
 func (p *Planner) Plan(now time.Time, v View) Plan {
-	r := &round{Planner: p, board: newBoard(v), now: now, shaken: map[cell.NodeID]bool{}}
+	r := &round{Planner: p, board: newBoard(v, p.policy), now: now, shaken: map[cell.NodeID]bool{}, copysetCounts: map[int]int{}}
+	r.merges = map[cell.RangeID]cell.Generation{}
 	p.forget(now, v)
 	p.noteShortages(now, v)
 	r.setBudget()
@@ -101,7 +129,9 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	r.replace()
 	r.resizeGroups()
 	r.colocateJobs()
+	r.resizeTables()
 	for _, table := range r.tables {
+<<<<<<< HEAD
 		if !table[0].holdsJobs() {
 			r.relieve(table)
 		}
@@ -109,13 +139,27 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	for _, table := range r.tables {
 		if !r.split(table) && !table[0].holdsJobs() {
 			r.balance(table)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if !r.split(table) && !table[0].holdsJobs() {
+			r.balance(table)
+=======
+		if !r.split(table) && !table[0].holdsJobs() && r.balance(table) {
+			r.scatter(table)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
 	for i := range v.Ranges {
 		r.lead(&v.Ranges[i])
 	}
+	if p.policy.followsLoad() {
+		r.leadByLoad()
+	} else {
+		for _, table := range r.tables {
+			r.relay(table)
+		}
+	}
 	for _, table := range r.tables {
-		r.relay(table)
+		r.merge(table)
 	}
 	for i := range v.Ranges {
 		if order, ok := r.order(&v.Ranges[i]); ok {
@@ -134,6 +178,8 @@ func (p *Planner) forget(now time.Time, v View) {
 	maps.DeleteFunc(p.moves, func(id cell.RangeID, _ move) bool { return !present[id] })
 	maps.DeleteFunc(p.splits, func(id cell.RangeID, _ cell.Order) bool { return !present[id] })
 	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
+	p.surges = slices.DeleteFunc(p.surges, func(m measuredLoad) bool { return now.Sub(m.at) >= surgeMemory })
+	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, m measuredLoad) bool { return now.Sub(m.at) >= capacityMemory })
 	maps.DeleteFunc(p.cutLinks, func(_ Link, at time.Time) bool { return now.Sub(at) >= cutLinkMemory*p.policy.DeadAfter })
 }
 
@@ -145,6 +191,8 @@ func (r *round) order(rng *Range) (cell.Order, bool) {
 		order = split
 	} else if h := r.handovers[rng.ID]; h.to != 0 {
 		order.Lead = h.to
+	} else if left := r.merges[rng.ID]; left != 0 {
+		order.MergeInto = left
 	} else {
 		return order, false
 	}

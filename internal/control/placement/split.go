@@ -9,8 +9,8 @@ import (
 const (
 	maxSplits = 16 // Under way at once.
 
-	// Ranges never merge, and each makes batches smaller, so load may split a
-	// table only up to this many times the ranges that it would start with.
+	// Each range makes batches smaller, so load may split a table only up to
+	// this many times the ranges that Policy.RangesPerNode gives it, or this many for each node.
 	maxLoadFactor = 4
 )
 
@@ -30,7 +30,8 @@ func (r *round) split(table []Range) (growing bool) {
 		count += oneIf(splitting)
 		widest = max(widest, width(&table[i]))
 	}
-	enough := min(r.storageNodes()*r.policy.RangesPerNode, MaxNewRanges)
+	enough := r.fewestRanges(table)
+	share := fairShare(table, enough)
 	for i := range table {
 		rng := &table[i]
 		if at, ok := r.seam(rng); ok {
@@ -42,18 +43,24 @@ func (r *round) split(table []Range) (growing bool) {
 		if rng.LargeBacklog > 0 {
 			continue
 		}
-		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable && !fleet.IsSystem(rng.Bounds.Table)
-		growing = growing || wide && r.calm(rng)
+		wide := len(table) < enough && width(rng) > widest/4*3 && rng.holdsUserData()
+		unfair := rng.holdsUserData() && r.exceeds(rng.Bounds, share)
+		growing = growing || (wide || unfair) && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
-		case measured && rng.Bytes > r.policy.SplitSize && !rng.Lopsided, wide && count < enough:
+		case measured && r.needsSplitToFit(rng):
+			count += r.orderSplit(rng, rng.Bounds.Middle(), r.canChange(rng) && rng.Settled())
+		case unfair:
+			count += r.startSplit(rng, rng.Bounds.First+keyspace.Position(share))
+		case measured && r.isTooLarge(rng), wide && count < enough:
 			count += r.startSplit(rng, rng.Bounds.Middle())
-		case measured && rng.Load > r.policy.SplitLoad && count < enough*maxLoadFactor:
+		case measured && rng.Load > r.policy.SplitLoad && !r.isLedByLoad(rng) && count < enough*maxLoadFactor:
 			count += r.startSplit(rng, rng.LoadMiddle) // Zero, and so refused, if one tag has most of the load.
 		}
 	}
 	return growing
 }
 
+<<<<<<< HEAD
 // canCopyBacklog reports whether a range's live nodes have room for a second copy of its backlog, besides those of the
 // splits under way, and notes those that do not. A node that runs out of space in a split applies nothing more, for any range.
 func (r *round) canCopyBacklog(rng *Range) bool {
@@ -82,6 +89,38 @@ func (r *round) backlogsBeingCopied(node cell.NodeID) (size uint64) {
 		}
 	}
 	return size
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+// fewestRanges returns how many ranges a table needs to go round the nodes.
+func (r *round) fewestRanges(table []Range) int {
+	if !r.policy.followsLoad() {
+		return min(r.storageNodes()*r.policy.RangesPerNode, MaxNewRanges)
+	}
+	replicas := len(table[len(table)-1].voters())
+	if _, ok := r.copysetCounts[replicas]; !ok {
+		r.copysetCounts[replicas] = len(r.deal(replicas, 0))
+	}
+	return min(r.copysetCounts[replicas], MaxNewRanges)
+}
+
+// fairShare returns the width that each of so many equal ranges of a table would have.
+func fairShare(table []Range, ranges int) (share float64) {
+	for i := range table {
+		if table[i].holdsUserData() {
+			share += widthOf(table[i].Bounds)
+		}
+	}
+	return share / float64(max(1, ranges))
+}
+
+// exceeds reports whether a range is so much wider than its fair share that no move could even its nodes out.
+func (b *board) exceeds(bounds keyspace.Bounds, share float64) bool {
+	return b.byWidth && widthOf(bounds) > 1.4*share
+}
+
+func (r *Range) holdsUserData() bool {
+	return r.ID != cell.GroupRange && r.Bounds.Table != fleet.StreamTable && !r.holdsJobs()
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // seam returns where a range of a copy reaches out of one of the copy's parts.

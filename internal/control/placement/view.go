@@ -46,6 +46,12 @@ type Node struct {
 	Maintained bool // Resting only because it is under maintenance.
 	DiskFull   bool
 
+	// Refusing says that it has refused clients for load before each of its last two reports.
+	Refusing bool
+
+	// HalfSteady says that it has been well for half of Policy.SteadyAfter, which is enough to relieve a busy leader.
+	HalfSteady bool
+
 	// Room is how many more bytes its disk can take before it is nearly full, or zero if that is not known.
 	Room uint64
 
@@ -105,7 +111,14 @@ type Range struct {
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
 
+<<<<<<< HEAD
 	LargeBacklog uint64 // See cell.ReplicaStatusReport.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// RecentLoad is like Load, but over the last few seconds. So it is known sooner after a split or a change of leader.
+	RecentLoad    int
+	HasRecentLoad bool
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A Link joins a voter and a node that is to receive a copy of its range.

@@ -68,13 +68,13 @@ func (ms machines) withForgotten(loans list) list {
 	return loans
 }
 
-// pick takes out spares to make some machines up to a share. Each comes from the
-// domain that has lent the fewest, and displaces as few tasks as it can.
+// pick takes out spares to make some machines up to a share. Those that can run images go first, since they
+// can serve any job. Each comes from the domain that has lent the fewest, and displaces as few tasks as it can.
 func (ms *machines) pick(share int, have machines) (picked machines) {
 	lent := have.byDomain()
 	for range min(share-len(have), len(*ms)) {
 		m := ms.take(func(a, b machine) int {
-			return cmp.Or(cmp.Compare(lent[a.Domain], lent[b.Domain]), cmp.Compare(a.Tasks, b.Tasks))
+			return cmp.Or(falseFirst(a.NoImages, b.NoImages), cmp.Compare(lent[a.Domain], lent[b.Domain]), cmp.Compare(a.Tasks, b.Tasks))
 		})
 		picked = append(picked, m)
 		lent[m.Domain]++

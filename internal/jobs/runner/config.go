@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"github.com/cellstone/cellstone/internal/jobs/image"
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -24,11 +26,20 @@ type Settings struct {
 	User      string // If it is empty, each run gets a user ID of its own.
 	Ports     PortRange
 
+<<<<<<< HEAD
 	// TrustTasks has the node run anybody's tasks even if it cannot hide its credentials from them.
 	TrustTasks bool
 
 	OutputSize job.Bytes
 	CacheSize  job.Bytes
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	OutputSize job.Bytes
+	CacheSize  job.Bytes
+=======
+	OutputSize     job.Bytes
+	CacheSize      job.Bytes
+	ImageCacheSize job.Bytes
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	Secrets []string // Files that a root node's tasks must not read, whatever their mode.
 
@@ -52,6 +63,11 @@ type Config struct {
 	DiskAllowance job.Bytes
 
 	NodeMemory job.Bytes // What the node keeps within, apart from its tasks.
+
+	// Secret returns a value for a task of a job. If the error is an *adminapi.Error, the node is at fault and not the job.
+	Secret func(ctx context.Context, name, job string, by job.Delegation) ([]byte, error)
+
+	Peers image.Peers
 }
 
 func (s Settings) withDefaults() Settings {
@@ -59,6 +75,7 @@ func (s Settings) withDefaults() Settings {
 	s.Ports = cmp.Or(s.Ports, DefaultPorts)
 	s.OutputSize = cmp.Or(s.OutputSize, 16<<20)
 	s.CacheSize = cmp.Or(s.CacheSize, 4<<30)
+	s.ImageCacheSize = cmp.Or(s.ImageCacheSize, 20<<30)
 	return s
 }
 
@@ -93,6 +110,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&s.Ports, "task-ports", "the ports that it may give to tasks")
 	flags.Var(&s.OutputSize, "task-output-size", "how much of its latest output each task keeps")
 	flags.Var(&s.CacheSize, "file-cache-size", "how much of the files that tasks fetched it keeps")
+	flags.Var(&s.ImageCacheSize, "image-cache-size", "how much of the images that tasks fetched it keeps, packed and unpacked")
 }
 
 func (c Config) cgroups() cgroup.Group {

@@ -23,6 +23,9 @@ const (
 	// line at which tasks are ended and the one at which the store refuses writes.
 	pollEvery = 100 * time.Millisecond
 
+	// idlePollEvery is for a node with no task. It is in step with the runner's other chores, so it wakes no thread by itself.
+	idlePollEvery = time.Second
+
 	// With many processes or files, measuring is slow. The pause after it is then this many times as long as the
 	// measuring took, which holds it to about 5% of a core, but never longer than maxPollPause.
 	pollRestFactor = 20
@@ -42,11 +45,16 @@ type eviction struct {
 // evictWhenNeeded polls find until ctx ends. It waits for the evicted runs to give back what they held before it
 // measures again, so that it ends no more tasks than it must.
 func (r *Runner) evictWhenNeeded(ctx context.Context, find func() []eviction) {
-	for pause := pollEvery; ; {
+	for pause, idleTicks := pollEvery, time.Tick(idlePollEvery); ; {
+		due, firstRun := idleTicks, r.awaitFirstRun()
+		if firstRun == nil {
+			due = time.After(pause)
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
+		case <-firstRun:
+		case <-due:
 		}
 		began := time.Now()
 		evictions := find()
@@ -59,6 +67,16 @@ func (r *Runner) evictWhenNeeded(ctx context.Context, find func() []eviction) {
 		}
 		awaitExits(ctx, evicted)
 	}
+}
+
+// awaitFirstRun returns a channel that is closed once the runner has a run, or nil if it has one already.
+func (r *Runner) awaitFirstRun() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.runs) > 0 {
+		return nil
+	}
+	return r.admitted
 }
 
 // awaitExits waits until the processes and the files of some runs are gone, but for no longer than evictionWait.

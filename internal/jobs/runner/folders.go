@@ -18,8 +18,9 @@ import (
 
 // In the data folder, and in a run's folder.
 const (
-	tasksDir = supervisor.RunsDir
-	cacheDir = "files"
+	tasksDir  = supervisor.RunsDir
+	cacheDir  = "files"
+	imagesDir = "images"
 
 	recordFile = "run-v1.json"
 	workDir    = "work" // It is emptied when the run ends, and deleted once that has been passed on.
@@ -52,6 +53,9 @@ type record struct {
 	Tables job.TableAccess `json:"tables,omitzero"` // The task's rights, which a reader of its output must have too.
 
 	Threads int `json:"threads,omitempty"` // What the run has reserved of the threadBudget.
+
+	Layers     []string `json:"layers,omitempty"`      // The entries of the image cache that it uses.
+	SecretsDir string   `json:"secrets_dir,omitempty"` // In memoryFolder.
 
 	TokenDigest job.TokenDigest `json:"token_digest,omitempty"`
 }

@@ -3,16 +3,19 @@ package runner
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
+	"github.com/cellstone/cellstone/internal/jobs/runner/container"
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
@@ -46,10 +49,7 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		defer ticket.Close()
 		r.record.Ports[name], tickets = port, append(tickets, ticket)
 	}
-	dir, err := r.site.folders.create(r.record)
-	if err == nil {
-		err = r.furnish(ctx, filepath.Join(dir, workDir), order.Spec.Files)
-	}
+	dir, err := r.prepare(ctx, order.Spec)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
@@ -70,12 +70,40 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	if err := user.Give(filepath.Join(dir, workDir)); err != nil {
 		return explainFileError(err)
 	}
+	if r.record.SecretsDir != "" {
+		if err := user.Give(r.record.SecretsDir); err != nil {
+			return explainFileError(err)
+		}
+	}
 	r.user = user
 	r.update(func(report *job.Report) {
 		report.Ports, report.TokenDigest, report.Reason = r.record.Ports, r.record.TokenDigest, ""
 	})
 	r.handle, err = supervisor.Launch(dir, r.plan(dir, order, token), r.currentTerms(), tickets)
 	return err
+}
+
+// prepare makes the run's folder, with all that the task needs.
+func (r *run) prepare(ctx context.Context, spec job.Template) (dir string, err error) {
+	if slices.ContainsFunc(spec.Secrets, func(s job.Secret) bool { return s.File != "" }) {
+		r.record.SecretsDir = filepath.Join(memoryFolder, "cellstone-"+rand.Text())
+	}
+	home := workDir
+	if spec.Image != "" {
+		if err := r.fetchImage(ctx, spec); err != nil {
+			return "", err
+		}
+		home = filepath.Join(workDir, container.HomeDir)
+	}
+	if dir, err = r.site.folders.create(r.record); err != nil {
+		return "", err
+	}
+	home = filepath.Join(dir, home)
+	if err := cmp.Or(os.MkdirAll(home, 0o700), r.furnish(ctx, home, spec.Files)); err != nil {
+		return "", err
+	}
+	r.secretEnv, err = r.deliverSecrets(ctx, home, spec)
+	return dir, err
 }
 
 // succeed ends this node's earlier runs of the task. One can be alive after the
@@ -124,7 +152,7 @@ func explainFileError(err error) error {
 
 func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Plan {
 	s := r.site
-	return supervisor.Plan{
+	plan := supervisor.Plan{
 		Sandbox: sandbox.Spec{
 			Command: order.Spec.Command, Env: r.environment(order, token), Dir: filepath.Join(dir, workDir),
 			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
@@ -132,7 +160,12 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 		Group:      r.group(),
 		Limits:     r.limits(),
 		OutputSize: int64(s.OutputSize),
+		SecretsDir: r.record.SecretsDir,
 	}
+	if r.image != nil {
+		r.contain(&plan)
+	}
+	return plan
 }
 
 func (r *run) group() cgroup.Group {
@@ -151,8 +184,21 @@ func (r *run) restoreLimits() {
 }
 
 // environment takes nothing from the node's own but its PATH.
+<<<<<<< HEAD
 func (r *run) environment(order job.Assignment, token string) map[string]string {
 	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath), job.EnvAddr: r.site.Addr}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func (r *run) environment(order job.Assignment) map[string]string {
+	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath), job.EnvAddr: r.site.Addr}
+=======
+func (r *run) environment(order job.Assignment) map[string]string {
+	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath)}
+	if r.image != nil {
+		env = r.imageEnvironment()
+	}
+	env[job.EnvAddr] = r.site.Addr
+	maps.Copy(env, r.secretEnv)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	maps.Copy(env, order.Spec.Env)
 	env[job.EnvToken] = token
 	env[job.EnvJob], env[job.EnvTask], env[job.EnvLeaseEpoch] = r.id.Task.Job, strconv.Itoa(r.id.Task.Index), fmt.Sprint(r.id.Epoch)

@@ -3,10 +3,12 @@ package runner
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/image"
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
@@ -28,7 +30,13 @@ type run struct {
 	amended chan struct{}
 	exited  chan struct{} // Closed once its processes and its files are gone.
 
-	threadLimit int // Set only for the launch.
+	// These are set only for the launch.
+	threadLimit int
+	image       *image.Image // Nil unless the task is a container.
+	runtime     string
+	secretEnv   map[string]string
+
+	releaseImage func() // Nil unless the run holds layers in the cache.
 
 	// supervised is true from the start of the supervisor until the task's files have been deleted. Once it has been
 	// true, record and handle do not change, so other goroutines may read them.
@@ -58,6 +66,7 @@ func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	r.record, r.handle, r.adopted, r.status.Ports = record, handle, true, record.Ports
 	r.status.TokenDigest, r.grace = record.TokenDigest, record.Grace
 	s.threads.add(record.Threads)
+	r.releaseImage = s.images.Hold(record.Layers...)
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
 	}
@@ -298,6 +307,10 @@ func (r *run) finish(exit supervisor.Exit) {
 	if hasFolder := r.record.runID == r.id; hasFolder {
 		r.site.folders.emptyWork(r.id)
 	}
+	if r.releaseImage != nil {
+		r.releaseImage()
+	}
+	os.RemoveAll(r.record.SecretsDir)
 	r.supervised.Store(false)
 	close(r.exited)
 	if outcome == job.Lost {

@@ -50,6 +50,8 @@ type Runner struct {
 	boot   cell.Boot
 	runs   map[runID]*run // Those that are assigned, or have not exited.
 	latest map[job.TaskID]job.LeaseEpoch
+
+	admitted chan struct{} // It is closed and replaced whenever a run is added.
 }
 
 var _ job.Runner = (*Runner)(nil)
@@ -57,11 +59,13 @@ var _ job.Runner = (*Runner)(nil)
 // Open adopts the tasks that an earlier Runner left in the same folder.
 func Open(config Config) (*Runner, error) {
 	r := &Runner{boot: cell.Boot(time.Now().UnixMicro()), runs: map[runID]*run{}, latest: map[job.TaskID]job.LeaseEpoch{}}
+	r.admitted = make(chan struct{})
 	var err error
-	if r.site, err = openSite(config, r.news); err != nil {
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	if r.site, err = openSite(r.ctx, config, r.news); err != nil {
+		r.cancel()
 		return nil, err
 	}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for _, adopted := range r.site.inheritance(r.ctx) {
 		r.runs[adopted.id] = adopted
 		r.latest[adopted.id.Task] = max(r.latest[adopted.id.Task], adopted.id.Epoch)
@@ -100,7 +104,13 @@ func (r *Runner) Fitness() job.Fitness {
 	defer r.mu.Unlock()
 	return job.Fitness{
 		Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning,
+<<<<<<< HEAD
 		TrustedOnly: r.site.trustedOnly(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		DiskHangs: r.site.disk.hangs(supervisor.Now()),
+=======
+		NoImages: *r.site.noImages.Load(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 }
 
@@ -154,6 +164,8 @@ func (r *Runner) admit(id runID, lease job.Lease) {
 	}
 	fresh, earlier := newRun(r.site, id, termsOf(lease)), r.runsOf(id.Task)
 	r.runs[id] = fresh
+	close(r.admitted)
+	r.admitted = make(chan struct{})
 	r.remember(id)
 	r.running.Go(func() {
 		if refusal != "" {
@@ -197,15 +209,18 @@ func (r *Runner) collect() {
 	}
 	r.mu.Unlock()
 	r.tidy(over)
+	r.site.findRuntime() // It may have been installed since.
 }
 
-// tidy retires some runs, and deletes old output. If the disk is short of space, it also empties the cache.
+// tidy retires some runs, and deletes old output. If the disk is short of space, it also empties the caches.
 func (r *Runner) tidy(over []runID) {
 	full := r.site.room() != nil
 	r.site.folders.retire(over, full)
 	if full {
 		r.site.cache.Shrink(0)
+		r.site.images.Shrink(0)
 	}
+	r.site.images.Shrink(int64(r.site.ImageCacheSize))
 }
 
 func every(ctx context.Context, interval time.Duration, f func()) {

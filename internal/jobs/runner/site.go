@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/image"
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
@@ -30,9 +32,12 @@ type site struct {
 	cgroups cgroup.Group
 	folders *folders
 	cache   *fetch.Cache
+	images  *image.Store
 	news    func()
 	disk    diskProbe
 	threads threadBudget
+
+	noImages atomic.Pointer[string] // See job.Fitness.
 
 	// An empty, copied or moved disk may be in a new machine, while the old one still runs the node's tasks. Their
 	// leases have ended by then.
@@ -48,7 +53,7 @@ type site struct {
 	ailingUntil time.Duration
 }
 
-func openSite(config Config, news func()) (s *site, err error) {
+func openSite(ctx context.Context, config Config, news func()) (s *site, err error) {
 	config.Settings = config.withDefaults()
 	if config.Capacity.Memory == 0 {
 		config.Capacity.Memory = memoryForTasks(machineMemory(), config.NodeMemory)
@@ -69,6 +74,7 @@ func openSite(config Config, news func()) (s *site, err error) {
 	if err := s.isolate(); err != nil {
 		return nil, err
 	}
+	s.findRuntime()
 	s.threads.allowance = cmp.Or(config.threadAllowance, cgroup.OwnThreadLimit())
 	s.origin = currentOrigin(s.Dir)
 	s.folders = &folders{dir: filepath.Join(s.Dir, tasksDir)}
@@ -76,6 +82,9 @@ func openSite(config Config, news func()) (s *site, err error) {
 		s.doubtEnds = supervisor.Now() + job.LeaseWait
 	}
 	s.cache = fetch.Open(fetch.Config{Dir: filepath.Join(s.Dir, cacheDir), Size: int64(s.CacheSize), Open: s.openSource, Room: s.room})
+	s.images = image.Open(ctx, image.Config{
+		Dir: filepath.Join(s.Dir, imagesDir), Size: int64(s.ImageCacheSize), BootID: s.origin.BootID, Open: s.openSource, Room: s.room, Peers: s.Peers,
+	})
 	return s, nil
 }
 

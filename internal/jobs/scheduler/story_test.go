@@ -181,6 +181,9 @@ func (s *story) describe(name string) error {
 		return err
 	}
 	s.printf("%s", strings.TrimSpace(fmt.Sprintf("%s: %s  %s %s", name, status.State, status.Reason, strings.Join(status.Silent, " "))))
+	if status.RolledBack != "" {
+		s.printf("  %s", status.RolledBack)
+	}
 	for _, t := range status.Tasks[:min(len(status.Tasks), 6)] {
 		s.printf("  %d %s on %s, runs=%d failures=%d", t.Index, t.State, cmp.Or(t.Node, "none"), t.Runs, t.Failures)
 	}

@@ -134,7 +134,7 @@ func (s *stage) partLeaders(home string) (nodes []string) {
 	for _, span := range s.round.ranges {
 		leaders := map[string]bool{}
 		for _, r := range ranges {
-			if span.Cell == home && r.Table == span.Table && span.First <= r.First && r.Last <= span.Last && r.Leader != "" {
+			if span.Cell == home && r.Table == s.storedTable() && span.First <= r.First && r.Last <= span.Last && r.Leader != "" {
 				leaders[r.Leader] = true
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 var cellJobs = Drill{
 	Name: "cell-jobs", Summary: "Drain, cut off and destroy the cells that accepted jobs; none may be dropped",
-	Defaults: cellsWithJobs(Options{}), hurried: true, jobs: true,
+	Defaults: cellsWithJobs(Options{}), hurried: true, jobs: true, containers: true,
 	Scenes: []Scene{
 		{Name: "submit", play: timeSubmissions},
 		{Name: "directory-down", play: func(s *stage) {

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,7 +40,7 @@ const caughtUp = 5 * time.Second
 // other keeps asking that cell.
 func (s *stage) prepareCells() {
 	s.restoreLinks()
-	if s.table = cell.DefaultTable; s.Replicas != usual.Replicas || s.drill.lagLimit > 0 {
+	if s.table = cell.DefaultTable; s.Replicas != usual.Replicas || s.drill.lagLimit > 0 || s.SharedTable {
 		s.table = "drill"
 		s.createTable(s.table)
 	}
@@ -56,6 +57,7 @@ func (s *stage) prepareCells() {
 	s.addBallast(uint64(s.Data))
 	s.recorder = history.NewRecorder(history.Config{
 		Callers: s.callers, Aimed: s.aimed, Table: s.table, Seed: s.Seed, Rate: s.RecordRate, Ranges: len(s.ranges()),
+		Group: s.tableGroup,
 		Lists: history.Lists, LagLimit: s.drill.lagLimit, SoleOperator: true, Skew: skew, Extra: s.extraLoad(listening),
 	})
 }
@@ -104,20 +106,23 @@ func (s *stage) nodesOf(targets ...string) []string {
 
 func (s *stage) regionOf(name string) string { return s.fleetNodes(name)[0].Region }
 
+// storedTable returns the name that the spans and ranges of the table under load have.
+func (s *stage) storedTable() string { return cmp.Or(s.tableGroup, s.table) }
+
 // spans returns those of the table that is under load.
 func (s *stage) spans() (spans []adminapi.SpanStatus) {
 	s.operate(func(ctx context.Context, node adminapi.Client) (err error) {
 		spans, err = node.Spans(ctx)
 		return err
 	})
-	return slices.DeleteFunc(spans, func(span adminapi.SpanStatus) bool { return span.Table != s.table })
+	return slices.DeleteFunc(spans, func(span adminapi.SpanStatus) bool { return span.Table != s.storedTable() })
 }
 
 // spansAsRanges stands in for ranges, of which each cell knows only its own.
 func (s *stage) spansAsRanges() (ranges []adminapi.RangeStatus) {
 	for _, span := range s.spans() {
 		ranges = append(ranges, adminapi.RangeStatus{
-			ID: uint64(span.ID), Cell: span.Home, Table: span.Table, First: span.First, Last: span.Last,
+			ID: uint64(span.ID), Cell: span.Home, Table: s.table, First: span.First, Last: span.Last,
 			Replicas: append(s.nodesOf(span.Home), span.Home, s.regionOf(span.Home)), // A fault may name any of these.
 		})
 	}

@@ -53,12 +53,23 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 				if slices.Contains(scenes, "calm") { // In the other groups, a failover may leave a part unjudged.
 					expectExtraLoad(t, report)
 				}
+				if d.Name == "carts" {
+					expectEveryAnswerToCarts(t, report)
+				}
 				for _, scene := range scenes {
 					if check := showed[d.Name+"/"+scene]; check != nil {
 						check(t, report)
 					}
 				}
 			})
+		}
+	}
+}
+
+func expectEveryAnswerToCarts(t *testing.T, r *drill.Report) {
+	for _, name := range []string{"carts placed", "sold_out", "unavailable", "unknown"} {
+		if !slices.ContainsFunc(r.Figures, func(f drill.Figure) bool { return strings.HasSuffix(f.Name, name) && f.Value > 0 }) {
+			t.Errorf("the drill counted none of: %s", name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -115,16 +116,17 @@ func (s *stage) damage(what, pattern string, spoil func(files []string) error) (
 // tear ends the newest file at a random byte, and adds some junk.
 func (s *stage) tear(files []string) error {
 	return rewrite(slices.Max(files), func(contents []byte) []byte {
+		contents = bytes.TrimRight(contents, "\x00") // The log may have been extended ahead of its batches.
 		return append(contents[:s.dice.IntN(len(contents)+1)], "half of a record"...)
 	})
 }
 
-// flip changes one bit in the first half of each file.
+// flip changes one bit in the first half of each file, not counting any zeros at its end.
 func (s *stage) flip(files []string) (err error) {
 	for _, file := range files {
 		err = errors.Join(err, rewrite(file, func(contents []byte) []byte {
-			if len(contents) > 0 {
-				contents[s.dice.IntN(len(contents)/2+1)] ^= 1 << s.dice.IntN(8)
+			if used := len(bytes.TrimRight(contents, "\x00")); used > 0 {
+				contents[s.dice.IntN(used/2+1)] ^= 1 << s.dice.IntN(8)
 			}
 			return contents
 		}))

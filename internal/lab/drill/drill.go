@@ -35,8 +35,8 @@ var All = []Drill{
 	crash, powerCycle, partition, rackLoss, slowNodes, sickNode, oldDisk, badDisk, wrongClock,
 	repair, reshape, chaos, churn, failover, calm,
 	backlog, reseed, lagLimit, splitBrain, directoryDown, metadataDown, regionLoss, cutLink,
-	cellDrain, rollingRestart, cellChaos,
-	taskFailover, zombieTask, cellJobs, loan,
+	cellDrain, rollingRestart, cellChaos, cartsDrill,
+	taskFailover, zombieTask, cellJobs, loan, festival,
 	overloadDrill, blockingOverload, midnight, stampede,
 }
 
@@ -56,6 +56,12 @@ type Drill struct {
 
 	// Probe jobs run throughout, on the nodes of the batch pool.
 	jobs bool
+
+	containers bool // Some of those jobs run in an image, unless Options.PlainTasks is set.
+
+	oneStory bool // The jobs last through all the scenes of a round, and not through one.
+
+	carts bool // Callers in every cell use an inventory throughout.
 
 	// A crowd offers the load that matters, and each cell has cores of its own.
 	crowd bool
@@ -92,6 +98,9 @@ type Options struct {
 
 	Cells, Nodes, Domains, Replicas int // Nodes are in each cell.
 
+	SharedTable bool // The table under load is a shared one, if there are many cells.
+	Feed        bool // It has a change feed, whose consumers are checked.
+
 	Batch int // More nodes in each cell, for a drill with jobs.
 
 	Link *fault.Link // Between regions, if there are many cells.
@@ -104,6 +113,9 @@ type Options struct {
 	// LightRecord leaves the backups and the requests at the size limits out of the recorded load. It is for
 	// measurements, which those would disturb.
 	LightRecord bool
+
+	// PlainTasks keeps containers out of a drill with jobs. Their image takes twice the program's size on each node's disk.
+	PlainTasks bool
 
 	// Cores confines each cell to so many cores, and the load to the rest. If it is zero, a drill with a
 	// crowd shares out the cores that there are, and other drills confine nothing. Negative confines nothing.
@@ -125,17 +137,19 @@ type Options struct {
 	// Patience bounds each wait for something that the cell must do unaided.
 	Patience time.Duration
 
-	Dir       string // For the fleet and the results. It must be new or empty.
-	Binary    string // The cellstone program; the default is the running one.
-	TLS       bool
-	NodeFlags []string // They come after the drill's own.
-	Progress  func(string)
+	Dir        string // For the fleet and the results. It must be new or empty.
+	Binary     string // The cellstone program; the default is the running one.
+	NextBinary string // The program that the drill Upgrade upgrades to.
+	TLS        bool
+	NodeFlags  []string // They come after the drill's own.
+	Progress   func(string)
 }
 
 // usual suits a machine with two cores.
 var usual = Options{
 	Rounds: 1, Cells: 1, Nodes: 6, Domains: 3, Replicas: 3, Rate: 2000, RecordRate: history.DefaultRate,
 	Duration: 2 * time.Second, Patience: 2 * time.Minute, Progress: func(string) {},
+	NodeFlags: []string{localfleet.EveryNodeLeads},
 }
 
 func (o Options) or(other Options) Options {
@@ -146,6 +160,7 @@ func (o Options) or(other Options) Options {
 	o.Rate, o.RecordRate = cmp.Or(o.Rate, other.Rate), cmp.Or(o.RecordRate, other.RecordRate)
 	o.Duration, o.Patience = cmp.Or(o.Duration, other.Duration), cmp.Or(o.Patience, other.Patience)
 	o.Data, o.NodeFlags = cmp.Or(o.Data, other.Data), slices.Concat(other.NodeFlags, o.NodeFlags)
+	o.SharedTable = o.SharedTable || other.SharedTable
 	o.LightRecord = o.LightRecord || other.LightRecord
 	if o.Progress == nil {
 		o.Progress = other.Progress

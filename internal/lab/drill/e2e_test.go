@@ -33,6 +33,12 @@ func play(t *testing.T, name string, o drill.Options) *drill.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return playDrill(t, d, o)
+}
+
+func playDrill(t *testing.T, d drill.Drill, o drill.Options) *drill.Report {
+	t.Helper()
+	var err error
 	if o.Binary == "" {
 		o.Binary, o.Patience = fleettest.Binary(t), fleettest.Patience
 	}
@@ -164,6 +170,31 @@ func TestBusyRangesSplit(t *testing.T) {
 	report := pass(t, "calm", drill.Options{Nodes: 3, Duration: 5 * time.Second, NodeFlags: flags})
 	if len(report.Checkout.Ranges) <= 3 {
 		t.Errorf("checkout wrote to only %d ranges", len(report.Checkout.Ranges))
+	}
+}
+
+// The other drills have every node lead. This one has the product's default, with one range that is copied in pieces.
+func TestALargeRangeIsRepairedUnderTheDefaultLayout(t *testing.T) {
+	t.Parallel()
+	pass(t, "repair", drill.Options{
+		Binary: fleettest.PlainBinary(t), Nodes: 6, Domains: 3, Data: 40 << 20, Duration: time.Second, Only: []string{"node"},
+		LightRecord: true, NodeFlags: []string{localfleet.LeadersFollowLoad, "--memtable-size=4MiB"},
+	})
+}
+
+// Under the product's default layout, this load splits the table's one range and spreads its leaders while nodes fail.
+func TestNodesFailWhileTheDefaultLayoutFollowsASurge(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"crash", "partition", "old-disk"} {
+		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
+			t.Parallel()
+			flags := []string{localfleet.LeadersFollowLoad, "--split-load=50"}
+			report := pass(t, name, drill.Options{Binary: fleettest.PlainBinary(t), Patience: fleettest.Patience, Nodes: 3, NodeFlags: flags})
+			if len(report.Checkout.Ranges) < 2 {
+				t.Errorf("checkout wrote to only %d ranges", len(report.Checkout.Ranges))
+			}
+		})
 	}
 }
 

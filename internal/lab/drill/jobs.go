@@ -37,6 +37,7 @@ func cellsWithJobs(o Options) Options {
 
 func (s *stage) startJobs() {
 	cfg := jobload.Config{Binary: s.Binary, Listeners: s.openListeners, Table: s.table, WriteEvery: taskWritesEvery}
+	cfg.Image = s.publishImage()
 	homes := map[string]bool{}
 	for _, r := range s.ranges() {
 		if !homes[r.Cell] {
@@ -100,7 +101,7 @@ func (s *stage) complete(jobs ...*jobload.Job) {
 
 func (s *stage) beginWork() {
 	plan := jobload.Standing("standing", len(s.workers()))
-	plan.Stubborn = true
+	plan.Stubborn, plan.PreferImage = true, true
 	s.standing = s.employ(plan)
 }
 
@@ -121,6 +122,7 @@ func (s *stage) spreadWork() {
 
 func (s *stage) endWork() {
 	s.complete(s.jobs.Jobs(func(j *jobload.Job) bool { return !j.Brief() })...)
+	s.standing, s.loan = nil, nil
 }
 
 // excuseFailover covers the scene, since several may have been asked for at once.
@@ -162,6 +164,7 @@ func (s *stage) finishJobs() {
 func (s *stage) judgeJobs(r *Report) {
 	verdict := s.jobRecord.Check()
 	r.Jobs, r.jobRecord, r.Findings = &verdict.Counts, s.jobRecord, append(r.Findings, verdict.Findings...)
+	r.NoContainers = s.noContainers
 	if verdict.Counts.Zombies > 0 {
 		r.Figures = append(r.Figures, Figure{Name: "ms that a zombie outlived its machine's thaw, at most", Value: millis(verdict.Counts.Overlap)})
 	}

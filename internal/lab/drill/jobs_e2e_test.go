@@ -3,10 +3,13 @@
 package drill_test
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/check/jobhistory"
 	"github.com/cellstone/cellstone/internal/lab/drill"
@@ -19,12 +22,13 @@ var showedOfJobs = map[string]func(jobhistory.Counts) bool{
 	"task-failover": func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Repeats > 0 },
 	"zombie-task":   func(c jobhistory.Counts) bool { return c.Zombies > 0 && c.Fenced > 0 },
 	"cell-jobs":     func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
+	"festival":      func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
 	"loan":          func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
 }
 
 // withJobs gives honest runs and those with a planted bug the same settings.
 func withJobs(binary string, scenes ...string) drill.Options {
-	return drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: 5 * time.Second}
+	return drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: 5 * time.Second, PlainTasks: true}
 }
 
 func TestEverySceneWithJobsPasses(t *testing.T) {
@@ -46,6 +50,22 @@ func TestEverySceneWithJobsPasses(t *testing.T) {
 				t.Errorf("exit %d: %+v", exit, again)
 			}
 		})
+	}
+}
+
+// Each node unpacks the whole program, so this plays few scenes, on a small fleet with no race detector.
+func TestContainersRunAgainWhileTheRegistryIsDown(t *testing.T) {
+	t.Parallel()
+	o := withJobs(fleettest.PlainBinary(t), "rolling", "no-majority")
+	o.PlainTasks, o.Nodes, o.Batch, o.Domains, o.Replicas = false, 3, 3, 3, 3
+	report := pass(t, "task-failover", o)
+	c := *report.Jobs
+	if os.Geteuid() != 0 || !sandbox.CanMakePIDNamespace() {
+		if c.Containers > 0 || !strings.Contains(report.String(), "only plain tasks were played") {
+			t.Errorf("without root, the report says: %v", report)
+		}
+	} else if c.ContainerReruns == 0 || c.Containers == c.Instances || c.Fenced == 0 {
+		t.Errorf("too little happened: %v", c)
 	}
 }
 

@@ -56,8 +56,21 @@ func (s *stage) prepare() {
 }
 
 func (s *stage) createTable(name string) {
+	spec := adminapi.TableSpec{Name: name, Replicas: s.Replicas, LagLimit: adminapi.MillisOf(s.drill.lagLimit), Feed: s.feedRetention()}
+	if s.SharedTable && s.Cells > 1 {
+		spec.Spans = adminapi.SpansShared
+	}
 	s.operate(func(ctx context.Context, node adminapi.Client) error {
-		return node.CreateTable(ctx, adminapi.TableSpec{Name: name, Replicas: s.Replicas, LagLimit: adminapi.MillisOf(s.drill.lagLimit)})
+		if err := node.CreateTable(ctx, spec); err != nil || spec.Spans == "" {
+			return err
+		}
+		tables, err := node.Tables(ctx)
+		for _, table := range tables {
+			if table.Name == s.table {
+				s.tableGroup = table.Group
+			}
+		}
+		return err
 	})
 }
 

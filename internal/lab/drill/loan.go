@@ -18,13 +18,10 @@ const (
 // The drill's duration is the grace period, and every task uses all of it.
 var loan = Drill{
 	Name: "loan", Summary: "Lend 22.5% of a fleet that is full of batch work to checkout, and take it back",
-	Defaults: cellsWithJobs(Options{Duration: 10 * time.Second}), hurried: true, jobs: true,
+	Defaults: cellsWithJobs(Options{Duration: 10 * time.Second}), hurried: true, jobs: true, containers: true,
 	Scenes: []Scene{
 		{Name: "lend", needs: canLend, play: func(s *stage) {
-			l := s.prepareLoan()
-			displaced := s.tasksOn(s.workers()...)
-			l.create(time.Hour)
-			l.expectGrace(displaced, l.expectServing())
+			l := s.lendNodes()
 			l.giveBack()
 			l.expectReturned()
 		}},
@@ -52,6 +49,15 @@ var loan = Drill{
 			l.expectReturned()
 		}},
 	},
+}
+
+// lendNodes returns once the lent nodes serve checkout, and checks that their batch tasks had their grace.
+func (s *stage) lendNodes() *lending {
+	l := s.prepareLoan()
+	displaced := s.tasksOn(s.workers()...)
+	l.create(time.Hour)
+	l.expectGrace(displaced, l.expectServing())
+	return l
 }
 
 func nodesToLend(o Options) int {

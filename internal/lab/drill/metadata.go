@@ -90,7 +90,7 @@ func (o *metadataOutage) ranges() (ranges []adminapi.RangeStatus) {
 // isHome tells a range that serves the loaded table from one of a standby.
 func (o *metadataOutage) isHome(r adminapi.RangeStatus) bool {
 	position, _ := boundsOf(r)
-	return r.Table == o.stage.table && slices.ContainsFunc(o.stage.round.ranges, func(span adminapi.RangeStatus) bool {
+	return r.Table == o.stage.storedTable() && slices.ContainsFunc(o.stage.round.ranges, func(span adminapi.RangeStatus) bool {
 		first, last := boundsOf(span)
 		return span.Cell == o.cell && first <= position && position <= last
 	})

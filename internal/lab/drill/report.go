@@ -35,6 +35,8 @@ type Report struct {
 	Jobs      *jobhistory.Counts `json:"jobs,omitempty"` // Only in a drill with jobs.
 	jobRecord *jobhistory.Record
 
+	NoContainers string `json:"no_containers,omitempty"` // Why this machine could play only plain tasks.
+
 	// Only in a drill with a crowd. CoresPerCell is 0 if the cells' CPU was not fixed.
 	Traffic      []Traffic `json:"traffic,omitempty"`
 	CoresPerCell int       `json:"cores_per_cell,omitempty"`
@@ -151,6 +153,9 @@ func (r *Report) Summary() string {
 	}
 	if r.Jobs != nil {
 		fmt.Fprintf(&b, "jobs      %v\n", r.Jobs)
+	}
+	if r.NoContainers != "" {
+		fmt.Fprintf(&b, "          only plain tasks were played: %s\n", r.NoContainers)
 	}
 	fmt.Fprintf(&b, "recorded  %v\n%v", r.Recorded, r.Findings)
 	return b.String()

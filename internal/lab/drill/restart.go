@@ -25,7 +25,11 @@ var rollingRestart = Drill{
 // restartEveryNode does as docs/operations.md says.
 func restartEveryNode(s *stage) {
 	defer s.expectNoErrors()()
-	for _, node := range shuffled(s.dice, s.nodes()) {
+	s.restartInTurn(shuffled(s.dice, s.nodes()))
+}
+
+func (s *stage) restartInTurn(nodes []string) {
+	for _, node := range nodes {
 		s.awaitReady(node)
 		s.stop(node)
 		s.restart(node)

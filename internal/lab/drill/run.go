@@ -101,6 +101,14 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 	if s.jobs != nil {
 		s.finishJobs()
 	}
+	if s.cartShop != nil {
+		s.closeCartShop()
+	}
+	if s.feedLoad != nil {
+		if err := s.perform(s.closeFeed); err != nil {
+			s.fail(FeedWrong, "%v", err)
+		}
+	}
 	unload()
 	background.Wait()
 	record, result, err := s.readBack(shop)
@@ -119,29 +127,40 @@ func (s *stage) playAll(scenes []Scene) {
 	if s.drill.jobs {
 		s.startJobs()
 	}
+	if s.Feed {
+		s.openFeed()
+	}
+	if s.drill.carts {
+		s.openCartShop(len(scenes) * s.Rounds)
+	}
 	for number := 1; number <= s.Rounds; number++ {
-		for _, scene := range scenes {
+		for i, scene := range scenes {
 			s.say("%s, round %d of %d", scene.Name, number, s.Rounds)
-			s.play(scene)
+			s.play(scene, !s.drill.oneStory || i == len(scenes)-1)
 		}
 	}
 }
 
-func (s *stage) play(scene Scene) {
+func (s *stage) play(scene Scene, endsJobs bool) {
 	s.round = &round{scene: scene, ranges: s.ranges()}
 	s.rounds = append(s.rounds, s.round)
 	electionsBefore := s.elections
 	s.forgetDeaths()
 	if s.jobs != nil {
 		defer s.excuseFailover(s.jobs.Now())
-		s.beginWork()
+		if s.standing == nil {
+			s.beginWork()
+		}
+		if s.registry != nil {
+			s.takeRegistryDown()
+		}
 	}
 	scene.play(s)
 	s.round.lifted = time.Now()
 	s.liftAll()
 	s.expectServing()
 	s.round.served = time.Now()
-	if s.jobs != nil {
+	if s.jobs != nil && endsJobs {
 		s.endWork()
 	}
 	s.settle()

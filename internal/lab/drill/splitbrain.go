@@ -184,7 +184,7 @@ func (s *stage) listsThatDoWithout(lost string) []string {
 	})
 	return slices.DeleteFunc(s.recorder.ListTags(), func(tag string) bool {
 		return slices.ContainsFunc(spans, func(span adminapi.SpanStatus) bool {
-			return span.Table == s.table && span.Standby == lost && contains(adminapi.RangeStatus{First: span.First, Last: span.Last}, tag)
+			return span.Table == s.storedTable() && span.Standby == lost && contains(adminapi.RangeStatus{First: span.First, Last: span.Last}, tag)
 		})
 	})
 }

@@ -29,13 +29,14 @@ type stage struct {
 	dice  *rand.Rand
 	began time.Time
 
-	table    string
-	open     []io.Closer
-	callers  []history.Caller
-	aimed    []history.Caller
-	recorder *history.Recorder
-	ballast  *ballast
-	probes   int
+	table      string
+	tableGroup string // That of the table, if it is shared.
+	open       []io.Closer
+	callers    []history.Caller
+	aimed      []history.Caller
+	recorder   *history.Recorder
+	ballast    *ballast
+	probes     int
 
 	inForce []faultInForce
 	round   *round // The last of rounds.
@@ -49,9 +50,16 @@ type stage struct {
 	surge   *surge // Nil unless the drill has a crowd.
 	traffic []Traffic
 
+	cartShop *cartShop // Nil unless the drill has carts.
+	feedLoad *feedLoad // Nil without Options.Feed.
+
 	jobs      *jobload.Load // Nil unless the drill has jobs.
 	standing  *jobload.Job  // This scene's.
 	jobRecord *jobhistory.Record
+	loan      *lending // The festival's, once it is made.
+
+	registry     *jobload.Registry // Nil unless some jobs run in containers.
+	noContainers string            // Why none do, though the drill has them.
 
 	failedOver bool // A failover was asked for.
 

@@ -23,7 +23,7 @@ const (
 // With five domains, the cell can lose one of them and a scheduler besides.
 var taskFailover = Drill{
 	Name: "task-failover", Summary: "Fail the machines under jobs, and their scheduler; every task must run again",
-	Defaults: Options{Nodes: 5, Batch: 5, Domains: 5, Replicas: 5}, hurried: true, jobs: true,
+	Defaults: Options{Nodes: 5, Batch: 5, Domains: 5, Replicas: 5}, hurried: true, jobs: true, containers: true,
 	Scenes: []Scene{
 		{Name: "submit", play: timeSubmissions},
 		{Name: "slow", play: pauseUnderTasks},

@@ -14,7 +14,7 @@ import (
 
 var zombieTask = Drill{
 	Name: "zombie-task", Summary: "Keep a task alive past its lease; it must be killed in time, or its writes refused",
-	Defaults: cellsWithJobs(Options{}), hurried: true, jobs: true,
+	Defaults: cellsWithJobs(Options{}), hurried: true, jobs: true, containers: true,
 	Scenes: []Scene{
 		{Name: "agents", play: func(s *stage) {
 			nodes := s.oneBusyInEachCell()

@@ -1,12 +1,16 @@
 package fault
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/wire"
+)
 
 func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.mu.Lock()
-	if c.flushing || c.closed || !c.route.state().out.clear() {
+	if c.usesLane() {
 		defer c.mu.Unlock()
 		return c.writeLane(p)
 	}
@@ -17,6 +21,23 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// TryWrite is for wire.TryWrite. It takes nothing while a rule applies, so that Write does.
+func (c *conn) TryWrite(p []byte) int {
+	if !c.writing.TryLock() {
+		return 0
+	}
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.usesLane() {
+		return 0
+	}
+	return wire.TryWrite(c.Conn, p)
+}
+
+// usesLane reports whether writes cannot go straight to the socket. The caller holds mu.
+func (c *conn) usesLane() bool { return c.flushing || c.closed || !c.route.state().out.clear() }
 
 // writeLane takes p for flush to send. The caller holds mu.
 func (c *conn) writeLane(p []byte) (n int, err error) {

@@ -74,18 +74,37 @@ func (sc *scenario) archiveSteps(all *steps) {
 				return
 			}
 			row[rowCart+c] = absent
+			if sc.mistake == lateCancelIsDeleted {
+				row[rowCanceled] &^= 1 << c
+			}
 			if sc.mistake == horizonFalls {
 				row[rowHorizon] = dateOf(c)
 			} else if sc.mistake != horizonAfterDelete {
 				row[rowHorizon] = max(row[rowHorizon], dateOf(c))
 			}
 		})
+		if sc.lateCancels {
+			sc.lateCancelSteps(all, c)
+		}
 		if sc.mistake == horizonAfterDelete {
 			all.addInShard(0, fmt.Sprintf("raises its horizon to cart %d", c), func(_ *state, row *[rowCount]int8) {
 				row[rowHorizon] = max(row[rowHorizon], dateOf(c))
 			})
 		}
 	}
+}
+
+// lateCancelSteps cancel a sealed order with a row of their own. The write may come however long after the read.
+func (sc *scenario) lateCancelSteps(all *steps, c int) {
+	all.addInShard(0, fmt.Sprintf("cancels sealed cart %d", c), func(st *state, row *[rowCount]int8) {
+		found := st.told.foundSealed[c]
+		asRead := found.has(row[rowCart+c]) || found != 0 && sc.mistake == lateCancelIgnoresCart
+		if asRead && (row[rowCanceled]&(1<<c) == 0 || sc.mistake == lateCancelRepeats) {
+			row[rowCanceled] |= 1 << c
+			row[rowFree]++
+			st.acknowledged[0][c] = false
+		}
+	})
 }
 
 // copiedStates returns the states in which a cart is copied to the archive.
@@ -101,6 +120,11 @@ func (sc *scenario) noteArchiveAnswers(st *state) {
 	rows := waitedFor(&sh.primary, &sh.standby, sc.mistake == sealWithoutStandby)
 	archive := waitedFor(&st.archive, &st.archiveStandby, sc.mistake == copyWithoutStandby)
 	for c := range cartsEach {
+		found := sh.primary.row[rowCart+c] // A read waits for no standby.
+		inArchive := found == absent && dateOf(c) <= sh.primary.row[rowHorizon] && st.archive[c] == placed+sealed
+		if sc.lateCancels && sh.isOpen() && (found == placed+sealed || inArchive) {
+			st.told.foundSealed[c].add(found)
+		}
 		for _, value := range sc.copiedStates() {
 			if rows.open == sh.lossEpoch && rows.row[rowCart+c] == value {
 				st.told.mayCopy[c].add(value)

@@ -30,6 +30,9 @@ func (st *state) cart(s, c int, row *[rowCount]int8) cartState {
 	if found == absent && s == 0 {
 		found = st.archive[c]
 	}
+	if found&^sealed == placed && row[rowCanceled]&(1<<c) != 0 {
+		return ended
+	}
 	return found &^ sealed
 }
 

@@ -44,17 +44,22 @@ const (
 	horizonAfterDelete
 	horizonFalls
 
+	lateCancelRepeats
+	lateCancelIgnoresCart
+	lateCancelIsDeleted
+
 	mistakeCount
 )
 
 // CI shows that the protocol holds in each of these, and that each mistake breaks one of them.
 var (
-	transfers = scenario{stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2}
-	holds     = scenario{stock: 1, restocks: 1, grants: 2, returns: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true}
-	counts    = scenario{stock: 2, grants: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true, counts: true}
-	reopens   = scenario{stock: 1, grants: 1, returns: 1, carts: [shards]int{1, 1}, failovers: 2, oldCells: true}
-	archives  = scenario{stock: 2, grants: 2, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true}
-	twoDates  = scenario{stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true}
+	transfers   = scenario{stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2}
+	holds       = scenario{stock: 1, restocks: 1, grants: 2, returns: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true}
+	counts      = scenario{stock: 2, grants: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true, counts: true}
+	reopens     = scenario{stock: 1, grants: 1, returns: 1, carts: [shards]int{1, 1}, failovers: 2, oldCells: true}
+	archives    = scenario{stock: 2, grants: 2, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true}
+	lateCancels = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true, lateCancels: true}
+	twoDates    = scenario{stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true}
 )
 
 func (sc scenario) lossy() scenario {
@@ -88,6 +93,8 @@ func TestTheProtocolKeepsItsInvariants(t *testing.T) {
 		"the archive":                       archives,
 		"the archive, with accepted loss":   archives.lossy(),
 		"the archive, with ids of two ages": twoDates,
+		"late cancels":                      lateCancels,
+		"late cancels, with accepted loss":  lateCancels.lossy(),
 	})
 }
 
@@ -96,12 +103,13 @@ func TestTheProtocolKeepsItsInvariantsInLargerSearches(t *testing.T) {
 		t.Skip("the searches are too slow for CI; set CELLSTONE_SOAK=1")
 	}
 	mustHold(t, map[string]scenario{
-		"transfers, with accepted loss": transfers.lossy(),
-		"holds":                         {stock: 1, restocks: 1, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 1, holds: true},
-		"sold_out":                      {stock: 2, grants: 2, returns: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true, counts: true},
-		"the last unit":                 {stock: 1, grants: 2, returns: 2, carts: [shards]int{1, 1}, failovers: 2, holds: true, counts: true},
-		"reopening":                     {stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2, oldCells: true},
-		"the archive":                   {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true, acceptLoss: true},
+		"transfers, with accepted loss":          transfers.lossy(),
+		"holds":                                  {stock: 1, restocks: 1, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 1, holds: true},
+		"sold_out":                               {stock: 2, grants: 2, returns: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true, counts: true},
+		"the last unit":                          {stock: 1, grants: 2, returns: 2, carts: [shards]int{1, 1}, failovers: 2, holds: true, counts: true},
+		"reopening":                              {stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2, oldCells: true},
+		"the archive":                            {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true, acceptLoss: true},
+		"late cancels, whose unit is sold again": {stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, archives: true, lateCancels: true, acceptLoss: true},
 	})
 }
 
@@ -142,6 +150,10 @@ func TestEveryMistakeIsCaught(t *testing.T) {
 		cancelIgnoresDate:  {"a cancel does not check the id's date", archives, unitLost},
 		horizonAfterDelete: {"the horizon is raised after the delete", archives, unitLost},
 		horizonFalls:       {"the horizon is set to the date of the last cart deleted", twoDates, unitLost},
+
+		lateCancelRepeats:     {"a late cancel does not check its own row", lateCancels, unitMade},
+		lateCancelIgnoresCart: {"a late cancel does not check the cart's row", lateCancels.lossy(), unitMade},
+		lateCancelIsDeleted:   {"the row of a late cancel is deleted with its cart", lateCancels, unitMade},
 	}
 	for m := noMistake + 1; m < mistakeCount; m++ {
 		each := cases[m]

@@ -19,12 +19,13 @@ type scenario struct {
 	carts           [shards]int // How many ids each shard has.
 	failovers       int8        // In all.
 
-	holds      bool // Carts may be held first, and holds expire.
-	cancels    bool // Orders, and ids that have no cart yet, may be canceled.
-	counts     bool // A caller counts the stock, and may answer sold_out.
-	archives   bool // The finished carts of shard 0 move to the archive.
-	oldCells   bool // A failed cell stays away for a while, and its copy is freed after a reopening.
-	acceptLoss bool // An operator may reopen a shard without its dropped writes.
+	holds       bool // Carts may be held first, and holds expire.
+	cancels     bool // Orders, and ids that have no cart yet, may be canceled.
+	counts      bool // A caller counts the stock, and may answer sold_out.
+	archives    bool // The finished carts of shard 0 move to the archive.
+	lateCancels bool // A sealed order may be canceled.
+	oldCells    bool // A failed cell stays away for a while, and its copy is freed after a reopening.
+	acceptLoss  bool // An operator may reopen a shard without its dropped writes.
 
 	mistake mistake
 }
@@ -58,9 +59,10 @@ const (
 	rowFree = iota
 	rowReceived
 	rowReturned
-	rowHorizon // No new cart may have an id that is dated this early. Cart c is dated c+1.
-	rowCart    // The first cart's state. The others follow it.
-	rowCount   = rowCart + cartsEach
+	rowHorizon  // No new cart may have an id that is dated this early. Cart c is dated c+1.
+	rowCanceled // A bit for each cart that was canceled after it had been sealed.
+	rowCart     // The first cart's state. The others follow it.
+	rowCount    = rowCart + cartsEach
 )
 
 // shardRows are one copy of a shard's rows.
@@ -111,6 +113,9 @@ type told struct {
 	granted, returned [shards]int8          // The highest totals. Any lower total may have been told too.
 	mayCopy           [cartsEach]cartStates // What may be written to the archive.
 	archived          [cartsEach]cartStates // What the archive has acknowledged.
+
+	// What a cancel may have read in the row of an order that it found sealed. Absent means that it was in the archive.
+	foundSealed [cartsEach]cartStates
 
 	// These are used only with a mistake.
 	forgotten [shards]int8 // The grants up to this total will never be delivered again.

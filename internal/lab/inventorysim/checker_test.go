@@ -20,7 +20,17 @@ type checker struct {
 
 	accepted map[inventory.Shard]fleet.Epoch // The latest loss that an operator has tried to accept.
 	unheld   map[string][]level              // The truth for each item, whenever it changed.
+
+	losses, repaired int // How often the test has made units vanish, and how many of those a repair has since covered.
 }
+
+// anyLoss is later than every loss epoch.
+const anyLoss = 1 << 30
+
+// anyUnits is the level of an item while units are missing.
+const anyUnits = -1
+
+func (ck *checker) lacksUnits() bool { return ck.repaired < ck.losses }
 
 // A level is how many units were in no cart, from some time on.
 type level struct {
@@ -53,11 +63,16 @@ func newChecker(w *world) *checker {
 }
 
 func (ck *checker) newCart(cell string, lines []inventory.Line) *cart {
-	c := &cart{id: inventory.CartID{Cell: cell, Born: ck.w.wall(), Random: ck.w.dice.Uint64()}, lines: lines}
+	return ck.addCart(inventory.CartID{Cell: cell, Born: ck.w.wall(), Random: ck.w.dice.Uint64()}, lines)
+}
+
+func (ck *checker) addCart(id inventory.CartID, lines []inventory.Line) *cart {
+	c := &cart{id: id, lines: lines}
 	c.shard, _ = ck.w.layout.ShardOf(c.id)
 	c.order = []byte("order " + strconv.Itoa(len(ck.carts)))
-	c.keyInArchive = c.id.String()
-	c.keyInShard = "{" + c.shard.String() + "}/cart" + strings.TrimPrefix(c.keyInArchive, cell)
+	name := strings.TrimPrefix(c.id.String(), id.Cell+"/")
+	c.keyInArchive = "{" + id.Cell + "/" + name[:9] + "}" + name[9:]
+	c.keyInShard = "{" + c.shard.String() + "}/cart/" + name
 	ck.carts = append(ck.carts, c)
 	return c
 }
@@ -135,6 +150,12 @@ func (ck *checker) checkCart(c *cart, shard, archive rows) {
 			must(err)
 		}
 	}
+	if _, marked := shard[strings.Replace(c.keyInShard, "/cart/", "/canceled/", 1)]; marked {
+		if !c.record.Sealed || c.record.State != inventory.Placed || !c.cancelSent {
+			ck.w.failf("invariant 2: cart %v is marked as a sealed order that was canceled, and is %+v", c.id, c.record)
+		}
+		c.value, c.record.State = []byte("marked"), inventory.Canceled
+	}
 	units := c.record.Units()
 	switch {
 	case units != nil && !slices.ContainsFunc(c.asked, func(lines []inventory.Line) bool { return slices.Equal(lines, units) }):
@@ -161,7 +182,9 @@ func (ck *checker) checkBalance(item string, inCarts int64, shards map[inventory
 	for _, term := range terms {
 		unheld += term
 	}
-	if stocked := home.number(at + "stocked"); slices.Min(terms) < 0 || unheld+inCarts != stocked {
+	if stocked := home.number(at + "stocked"); ck.lacksUnits() && inCarts <= stocked {
+		unheld = anyUnits
+	} else if slices.Min(terms) < 0 || unheld+inCarts != stocked {
 		ck.w.failf("invariant 1: %d of %s are stocked, %d are in carts, and the other terms are %v", stocked, item, inCarts, terms)
 	}
 	if levels := ck.unheld[item]; len(levels) == 0 || levels[len(levels)-1].units != unheld {
@@ -172,7 +195,7 @@ func (ck *checker) checkBalance(item string, inCarts int64, shards map[inventory
 // checkCount fails unless an item had exactly so many unheld units at some moment since a time.
 func (ck *checker) checkCount(what, item string, units int64, since time.Duration) {
 	for _, l := range slices.Backward(ck.unheld[item]) {
-		if l.units == units {
+		if l.units == units || l.units == anyUnits {
 			return
 		}
 		if l.since < since {

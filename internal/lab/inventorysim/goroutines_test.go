@@ -82,6 +82,9 @@ func TestGoroutinesSellExactlyTheStockAndShareTheirFetches(t *testing.T) {
 		if atHome := w.world.sent[inventory.Items]; sold.Load() != stock || atHome > shoppers/10 {
 			t.Errorf("%d of %d were sold, with %d commands at the item's home", sold.Load(), stock, atHome)
 		}
+		if inShards := w.world.sent[inventory.Carts]; inShards > 12*shoppers {
+			t.Errorf("%d carts sent %d commands to their shards", shoppers, inShards)
+		}
 		t.Log(w.world.sent)
 	})
 }

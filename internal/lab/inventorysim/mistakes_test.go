@@ -73,6 +73,8 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 		in("a cart takes units that the shard lacks", carts, kv.Add, "/free", dropGuard),
 		in("a retry does not check the cart's row", carts, kv.Put, "/cart/", only(kv.IfAbsent, dropCondition)),
 		in("a change does not check the cart's row", carts, kv.Put, "/cart/", only(kv.IfValue, dropCondition)),
+		in("a sealed order is canceled twice", carts, kv.Put, "/canceled/", dropCondition),
+		in("a cart is a key with a ttl", carts, kv.Put, "/cart/", func(_ *kv.Command, op *kv.Op) { op.TTL = time.Second }),
 		in("an order ignores wait_remote", carts, kv.Put, "/cart/", only(kv.IfAbsent, skipStandby)),
 		in("a shard sells on after a failover", carts, kv.Check, "/open", dropCondition),
 		in("a shard opens before settled is on its standby", carts, kv.Put, "/settled", skipStandby),
@@ -80,9 +82,7 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 		in("a reopening does not notice a second failover", carts, kv.Check, "/settled", only(kv.IfLossEpoch, dropCondition)),
 		in("a cart is copied before its shard's standby has the seal", carts, kv.Get, "/horizon", skipStandby),
 		in("a cart is deleted before the archive's standby has it", archive, kv.Put, "", skipStandby),
-		in("a new cart does not check the horizon", carts, kv.Add, "/horizon", func(_ *kv.Command, op *kv.Op) {
-			op.Guard.HasMax = op.Guard.HasMin
-		}),
+		in("a new cart does not check the horizon", carts, kv.Check, "/horizon", dropCondition),
 		{name: "a shard reopens by itself while its old cell is away", trustsSilence: true},
 		{name: "a count has one round of reads", readsOnce: true},
 	} {

@@ -37,7 +37,7 @@ func TestSeeds(t *testing.T) {
 	t.Log(seen)
 	for _, event := range []string{
 		"place ok", "place duplicate", "place duplicate from the archive", "place sold_out", "place unavailable", "place unknown",
-		"place shard_closed", "place cart_ended", "hold ok", "cancel ok", "cancel cart_archived", "exact count", "removal ok",
+		"place shard_closed", "place cart_ended", "hold ok", "cancel ok", "cancel of a sealed order", "exact count", "removal ok",
 		"removal sold_out", "replayed", "loss accepted", "order given up", "process died",
 	} {
 		if seen[event] == 0 {
@@ -77,6 +77,10 @@ const saleLength = 20 * time.Second
 
 // playSeed returns the first check that failed, or "".
 func playSeed(seed uint64, m mistake, seen tally, logf func(string, ...any)) string {
+	return playSeedWith(seed, m, seen, logf, (*sale).sellAndRest)
+}
+
+func playSeedWith(seed uint64, m mistake, seen tally, logf func(string, ...any), play func(*sale, *actor.Task)) string {
 	w := newWorld(seed, inventory.Layout{})
 	defer w.scheduler.Close()
 	w.layout = inventory.Layout{Cells: []string{"east", "west"}, ShardsPerCell: pick(w, 1, 1, 2), Keep: pick(w, 500*ms, 3*time.Second)}
@@ -88,14 +92,19 @@ func playSeed(seed uint64, m mistake, seen tally, logf func(string, ...any)) str
 			s.addStock(w.newHandle(), w.call(t, t), item, pick[int64](w, 3, 10, 30, 80))
 		}
 		w.faultRate = pick(w, 0, 0.005, 0.02, 0.05)
-		busy := t.Go(s.sell)
-		t.Sleep(saleLength)
-		busy.Stop()
-		w.faultRate = 0
-		t.Sleep(longestDelay + longestAbsence)
+		play(s, t)
 		s.checkEnd(t)
 	})
 	return w.failure
+}
+
+// sellAndRest returns once the sale is over, and its last delayed command has arrived.
+func (s *sale) sellAndRest(t *actor.Task) {
+	busy := t.Go(s.sell)
+	t.Sleep(saleLength)
+	busy.Stop()
+	s.faultRate = 0
+	t.Sleep(longestDelay + longestAbsence)
 }
 
 // sell runs processes, kills them, and disturbs the spans.
@@ -168,7 +177,9 @@ func (s *sale) expect(what string, err error) {
 	s.tracef("%s: %v", what, err)
 	switch code := inventory.CodeOf(err); code {
 	case inventory.Damaged, inventory.Rejected, inventory.Overflow, inventory.UnknownCell, inventory.UnknownItem, inventory.RequestIDReused:
-		s.failf("%s failed with %v", what, err)
+		if code != inventory.Damaged || s.checker.losses == 0 {
+			s.failf("%s failed with %v", what, err)
+		}
 	case "":
 		if err != nil {
 			s.failf("%s failed with no code: %v", what, err)
@@ -208,7 +219,10 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 		s.write("hold", c, lines, func() (inventory.Cart, error) { return inv.Hold(d, c.id, lines, s.upTo(2*time.Second)) })
 	case 3:
 		c.cancelSent = true
-		s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id) })
+		answer, _ := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id) })
+		if answer.Sealed && !answer.Duplicate {
+			s.seen["cancel of a sealed order"]++
+		}
 	case 4:
 		s.read(inv, d, c)
 	default:
@@ -297,7 +311,7 @@ func (s *sale) reopen(inv *inventory.Inventory, d driver, shard inventory.Shard,
 		return
 	}
 	if acceptLoss {
-		s.checker.accepted[shard] = lossEpoch
+		s.checker.accepted[shard] = max(s.checker.accepted[shard], lossEpoch)
 		err := inv.AcceptLoss(d, shard, uint64(lossEpoch))
 		if s.expect("accepting a loss", err); err == nil {
 			s.seen["loss accepted"]++

@@ -37,10 +37,10 @@ func (r reader) Row(_ keyspace.TableID, _ keyspace.Position, key []byte) (eval.R
 	return row, found, nil
 }
 
-func (r reader) Rows(_ keyspace.TableID, p keyspace.Position, start []byte) iter.Seq2[eval.Keyed, error] {
+func (r reader) Within(b keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
 	return func(yield func(eval.Keyed, error) bool) {
 		for _, key := range slices.Sorted(maps.Keys(r.rows)) {
-			if key >= string(start) && !yield(eval.Keyed{Position: p, Key: []byte(key), Row: r.rows[key]}, nil) {
+			if key >= string(start) && !yield(eval.Keyed{Position: b.First, Key: []byte(key), Row: r.rows[key]}, nil) {
 				return
 			}
 		}

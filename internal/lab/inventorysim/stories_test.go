@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,6 +79,7 @@ func (st story) requireCost(what string, inShards, atHomes int, f func()) {
 	st.task.Sleep(500 * ms)
 	clear(st.sent)
 	f()
+	st.task.Sleep(100 * ms) // Any work in the background counts too.
 	st.require(st.sent[inventory.Carts] == inShards && st.sent[inventory.Items] == atHomes, "%s sent %v", what, st.sent)
 }
 
@@ -90,13 +92,87 @@ func TestWhatACartCosts(t *testing.T) {
 
 		rare := []inventory.Line{{Item: "rare", Quantity: 1}}
 		c := st.newCart(east, rare)
-		st.requireCost("a fetch", 3, 1, func() { st.requireCode("", errorIn(st.inv.Hold(st.driver(), c.id, rare, time.Minute))) })
-		st.requireCost("a held cart", 2, 0, func() { st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, nil, c.order, false))) })
+		st.requireCost("a fetch", 3, 2, func() { st.requireCode("", errorIn(st.inv.Hold(st.driver(), c.id, rare, time.Minute))) })
+		st.requireCost("a held cart", 1, 0, func() { st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, nil, c.order, false))) })
 
 		st.requireCode(inventory.SoldOut, st.buy(west, rare))
 		st.requireCost("a cart just after a sell-out", 1, 0, func() { st.requireCode(inventory.SoldOut, st.buy(west, rare)) })
 		st.requireCode("", errorIn(st.inv.Cancel(st.driver(), c.id)))
 		st.requireCode("", st.buy(west, rare))
+	})
+}
+
+func TestAnArchivedOrderIsCanceledOnce(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 2)
+		c := st.newCart(east, mugs(2))
+		st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
+		st.task.Sleep(2 * twoCells.Keep)
+		st.requireCode("", st.inv.ArchiveCarts(st.driver(), east))
+		_, inShard := st.shard(east).primary[c.keyInShard]
+		st.require(!inShard, "the order was not archived")
+
+		c.cancelSent = true
+		st.driver().Each(3, func(d inventory.Driver, _ int) {
+			if _, err := st.inv.Cancel(d, c.id); err != nil {
+				st.failf("a cancel failed: %v", err)
+			}
+		})
+		found, err := st.inv.Cart(st.driver(), c.id)
+		st.require(err == nil && found.State == inventory.Canceled && bytes.Equal(found.Order, c.order), "read %+v, %v", found, err)
+		st.requireCode(inventory.CartEnded, errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
+		st.requireCode(inventory.SoldOut, st.buy(west, mugs(3)))
+		st.requireCode("", st.buy(west, mugs(2)))
+	})
+}
+
+func TestAReadOfAnArchivedOrderSaysThatItsShardIsClosed(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 2)
+		c := st.newCart(east, mugs(2))
+		st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
+		st.task.Sleep(2 * twoCells.Keep)
+		st.requireCode("", st.inv.ArchiveCarts(st.driver(), east))
+		st.stalled[st.shard(east)], c.cancelSent = st.now+time.Second, true
+		st.requireCode("", errorIn(st.inv.Cancel(st.driver(), c.id)))
+		st.shard(east).failOver(st.now)
+		found, err := st.inv.Cart(st.driver(), c.id)
+		st.require(err == nil && found.State == inventory.Placed && found.ShardClosed, "after its cancel was dropped, a read gave %+v, %v", found, err)
+	})
+}
+
+// An interruptedDriver runs something else before each write.
+type interruptedDriver struct {
+	driver
+	beforeWrite func()
+}
+
+func (d interruptedDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	if cmd.Writes() {
+		d.beforeWrite()
+	}
+	return d.driver.Exec(table, cmd)
+}
+
+func TestALateCancelOfAnOrderThatWasGivenUpFreesNothing(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 100)
+		st.task.Sleep(time.Second)
+		shard, c := st.shard(east), st.newCart(east, mugs(2))
+		st.stalled[shard] = time.Hour
+		st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
+		st.task.Sleep(2 * twoCells.Keep)
+		st.requireCode(inventory.Unavailable, st.inv.ArchiveCarts(st.driver(), east)) // Only the home has the seal.
+
+		c.cancelSent = true
+		d := interruptedDriver{st.driver(), sync.OnceFunc(func() {
+			shard.failOver(time.Hour)
+			shard.addStandby()
+			clear(st.stalled)
+			st.reopen(st.inv, st.driver(), east, true)
+		})}
+		st.requireCode("", errorIn(st.inv.Cancel(d, c.id)))
+		st.requireCode(inventory.SoldOut, st.buy(west, mugs(101)))
 	})
 }
 
@@ -182,7 +258,9 @@ func TestTheLargestCartsSurviveAFailoverAndMoveToTheArchive(t *testing.T) {
 		var lines [2][]inventory.Line
 		for i := range 2 * inventory.MaxLines {
 			item := fmt.Sprintf("%0*d", inventory.MaxNameSize, i)
-			st.stock(item, 50)
+			for range 5 { // So few at a time stay at the home.
+				st.stock(item, 10)
+			}
 			lines[i%2] = append(lines[i%2], inventory.Line{Item: item, Quantity: 1})
 		}
 		st.stalled[st.shard(east)] = time.Hour
@@ -216,6 +294,7 @@ func TestACountReportsAHomeThatHasGoneBack(t *testing.T) {
 	tell(t, twoCells, func(st story) {
 		st.stock("mug", 10)
 		st.requireCode("", st.buy(east, mugs(3)))
+		st.task.Sleep(time.Second) // No count is exact while the share is topped up.
 		st.checker.items, st.checker.carts = nil, nil
 		st.span(inventory.Items, "mug").run(kv.Command{Ops: []kv.Op{
 			{Kind: kv.Add, Key: []byte("{mug}/granted/east/0"), By: -2},

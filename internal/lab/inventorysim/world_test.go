@@ -176,6 +176,9 @@ func (w *world) deliver(s *span, cmd kv.Command, reply func(kv.Result)) {
 	}
 	before := s.writes
 	result := s.run(cmd)
+	if len(s.backlog) > 0 {
+		result.Lag = max(0, w.wall().Sub(s.backlog[0].clock))
+	}
 	if w.logf != nil {
 		w.tracef("%s: %s: %v at %d", s.name, describe(cmd), result.Code, result.FailedOp)
 	}

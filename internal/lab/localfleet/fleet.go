@@ -59,6 +59,8 @@ type Node struct {
 	Addr    string  `json:"addr"`
 	Process Process `json:"process"` // The last one that was started.
 
+	Binary string `json:"binary,omitempty"` // Its program, if that is not the fleet's. See SetBinary.
+
 	// Throttler is the process that last held the node to a duty cycle, if any has. See SetSlowdown.
 	Throttler Process `json:"throttler,omitzero"`
 

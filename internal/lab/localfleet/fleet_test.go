@@ -2,6 +2,7 @@ package localfleet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -30,7 +31,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// serveAsNode says that all is well, and notes on its disk what it was asked.
+// serveAsNode says that all is well once any node has founded the cell, and notes on its disk what it was asked.
 func serveAsNode() error {
 	flags := pflag.NewFlagSet("node", pflag.ExitOnError)
 	flags.ParseErrorsAllowlist.UnknownFlags = true
@@ -39,11 +40,20 @@ func serveAsNode() error {
 	if *refuse == filepath.Base(*dir) {
 		return errors.New("will not start today")
 	}
+	var nodes []adminapi.NodeStatus
+	for i := range 20 {
+		nodes = append(nodes, adminapi.NodeStatus{Name: fmt.Sprintf("east-1-%c%d", "nb"[i%2], 1+i/2), State: adminapi.Live})
+	}
+	founded := filepath.Join(*dir, "..", "founded")
 	return http.ListenAndServe(*listen, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if method := strings.TrimPrefix(r.URL.Path, adminapi.PathPrefix); method != "status" {
 			os.WriteFile(filepath.Join(*dir, method), nil, 0o600)
+			os.WriteFile(founded, nil, 0o600)
 		}
-		fmt.Fprintf(w, `{"settled":true,"cells":[{"quorum":true}],"nodes":[%s{}]}`, strings.Repeat(`{"state":"live"},`, 20))
+		if !exists(founded) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		json.NewEncoder(w).Encode(adminapi.Status{Settled: true, Cells: []adminapi.CellStatus{{Quorum: true}}, Nodes: nodes})
 	}))
 }
 
@@ -224,7 +234,7 @@ func TestPortsOfAFleetThatIsDownStayReserved(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	seen := map[string]bool{}
 	for range 8 { // Enough that ports picked blindly would collide.
-		f, err := openOrCreate(t.TempDir(), Shape{Cells: 1, Nodes: 1500, Domains: 3})
+		f, err := OpenOrCreate(t.TempDir(), Shape{Cells: 1, Nodes: 1500, Domains: 3})
 		must(t, err)
 		for _, node := range nodesOf(t, f) {
 			if host, _, _ := net.SplitHostPort(node.Addr); seen[node.Addr] || host != "127.0.0.1" {

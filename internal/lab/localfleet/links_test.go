@@ -16,7 +16,7 @@ var slow = fault.Link{Delay: 40 * time.Millisecond, Loss: 0.001, Rate: 1e7}
 
 // planned returns a fleet of which no process runs.
 func planned(t *testing.T, cells int) *Fleet {
-	f, err := openOrCreate(t.TempDir(), Shape{Cells: cells, Nodes: 3, Domains: 3})
+	f, err := OpenOrCreate(t.TempDir(), Shape{Cells: cells, Nodes: 3, Domains: 3})
 	must(t, err)
 	return f
 }

@@ -53,10 +53,11 @@ func (f *Fleet) AddCell(ctx context.Context, region string, progress func(string
 	}
 	ctx, stop := untilDeath(ctx, added)
 	defer stop()
-	if err := f.found(ctx, added[0], progress); err != nil {
+	startup, err := f.startup(added, progress)
+	if err != nil {
 		return nil, err
 	}
-	return added, f.awaitCell(ctx, added, progress)
+	return added, startup.Form(ctx, startup.Cells...)
 }
 
 // extend starts the nodes that grow appends.

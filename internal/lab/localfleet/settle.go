@@ -5,9 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/deploy"
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // settle waits for the nodes to become a fleet that serves. It holds no lock, so
@@ -18,74 +17,37 @@ func (f *Fleet) settle(ctx context.Context, nodes []Node, progress func(string))
 	}
 	ctx, stop := untilDeath(ctx, nodes)
 	defer stop()
-	if err := f.foundAll(ctx, progress); err != nil {
-		return err
+	startup, err := f.startup(nodes, progress)
+	if err == nil {
+		_, err = startup.Run(ctx)
 	}
-	// The fleet's status cannot tell that some of the directory's nodes have yet to join.
-	if directory := inCell(nodes, fleet.DirectoryCell); len(directory) > 0 {
-		if err := f.awaitCell(ctx, directory, progress); err != nil {
-			return err
-		}
-	}
-	members := slices.DeleteFunc(slices.Clone(nodes), Node.InDirectory)
-	finder := adminapi.Finder{Addrs: addrsOf(nodes), Token: f.token}
-	_, err := finder.Await(ctx, adminapi.Settled(len(members)), progress)
 	return err
 }
 
-// foundAll founds the cells that never were.
-func (f *Fleet) foundAll(ctx context.Context, progress func(string)) error {
+// startup returns what founds the cells of some nodes, each only once in the fleet's life.
+func (f *Fleet) startup(nodes []Node, progress func(string)) (deploy.Startup, error) {
 	s, err := f.load()
-	if err != nil {
-		return err
+	startup := deploy.Startup{
+		Token: f.token, Progress: progress, OnFounded: f.noteFounded,
+		IsFounded: func(cell string) bool { return !slices.Contains(s.Unfounded, cell) },
 	}
-	for _, name := range s.Unfounded {
-		if nodes := inCell(s.Nodes, name); len(nodes) > 0 {
-			if err := f.found(ctx, nodes[0], progress); err != nil {
-				return err
-			}
+	for _, name := range append(Cells(nodes), fleet.DirectoryCell) {
+		cell := deploy.Cell{Name: name}
+		for _, node := range inCell(nodes, name) {
+			cell.Nodes = append(cell.Nodes, deploy.Node{Name: node.Name, Addr: node.Addr})
+		}
+		if len(cell.Nodes) > 0 {
+			startup.Cells = append(startup.Cells, cell)
 		}
 	}
-	if slices.Contains(s.Unfounded, fleet.DirectoryCell) {
-		return f.hurryTable(ctx, s.Nodes, progress)
-	}
-	return nil
+	return startup, err
 }
 
-func (f *Fleet) found(ctx context.Context, first Node, progress func(string)) error {
-	if err := adminapi.Retry(ctx, progress, adminapi.Client{Addr: first.Addr, Token: f.token}.Init); err != nil {
-		return err
-	}
+func (f *Fleet) noteFounded(cell string) error {
 	return f.update(func(s *state) error {
-		s.Unfounded = slices.DeleteFunc(s.Unfounded, func(name string) bool { return name == first.Cell })
+		s.Unfounded = slices.DeleteFunc(s.Unfounded, func(name string) bool { return name == cell })
 		return nil
 	})
-}
-
-// hurryTable asks for the default table as soon as every cell has registered. The
-// directory would make it anyway, but cannot know that no more cells are coming.
-func (f *Fleet) hurryTable(ctx context.Context, nodes []Node, progress func(string)) error {
-	members := slices.DeleteFunc(slices.Clone(nodes), Node.InDirectory)
-	registered := func(s adminapi.Status) string {
-		if i := slices.IndexFunc(s.Cells, func(c adminapi.CellStatus) bool { return c.Duty == "" }); i >= 0 {
-			return "waiting for " + s.Cells[i].Name + " to register"
-		}
-		return adminapi.AllLive(len(members))(s)
-	}
-	if _, err := (adminapi.Finder{Addrs: addrsOf(nodes), Token: f.token}).Await(ctx, registered, progress); err != nil {
-		return err
-	}
-	progress("making the default table")
-	return adminapi.Retry(ctx, progress, func(ctx context.Context) error {
-		return adminapi.Client{Addr: nodes[0].Addr, Token: f.token}.CreateTable(ctx, adminapi.TableSpec{Name: cell.DefaultTable, Replicas: replicas})
-	})
-}
-
-// awaitCell waits until all the nodes of one cell are live. It needs no directory.
-func (f *Fleet) awaitCell(ctx context.Context, nodes []Node, progress func(string)) error {
-	finder := adminapi.Finder{Addrs: addrsOf(nodes), Token: f.token, Scope: adminapi.OwnCell}
-	_, err := finder.Await(ctx, adminapi.AllLive(len(nodes)), progress)
-	return err
 }
 
 // untilDeath returns a context that ends, and says why, if any node exits.

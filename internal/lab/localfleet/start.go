@@ -1,6 +1,7 @@
 package localfleet
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/deploy"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
@@ -20,13 +22,6 @@ import (
 const taskCPU, taskMemory = "4", "8GiB"
 
 const (
-	// joinAddrs is how many nodes each node is told of. They are the first in
-	// its cell, which lie in different domains.
-	joinAddrs = 5
-
-	// directorySilence suits peers that are regions apart.
-	directorySilence = time.Second
-
 	// listenPatience is how long a new process is watched for an early death.
 	listenPatience = 10 * time.Second
 
@@ -56,8 +51,21 @@ func (f *Fleet) start(s *state, nodes []Node) (started []Node, err error) {
 	return started, nil
 }
 
+// SetBinary gives nodes a program of their own, from their next start on.
+func (f *Fleet) SetBinary(program string, targets ...string) error {
+	return f.updateTargets(targets, func(s *state, nodes []Node) error {
+		names := Names(nodes)
+		for i, node := range s.Nodes {
+			if slices.Contains(names, node.Name) {
+				s.Nodes[i].Binary = program
+			}
+		}
+		return nil
+	})
+}
+
 func (f *Fleet) startOne(s *state, node *Node) (err error) {
-	binary := s.Binary
+	binary := cmp.Or(node.Binary, s.Binary)
 	if binary == "" {
 		if binary, err = os.Executable(); err != nil {
 			return err
@@ -91,13 +99,13 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 		"--task-cpu", taskCPU, "--task-memory", taskMemory,
 	}
 	peers := inCell(s.Nodes, node.Cell)
-	for _, peer := range peers[:min(joinAddrs, len(peers))] {
+	for _, peer := range peers[:min(deploy.JoinAddrs, len(peers))] {
 		if peer.Name != node.Name {
 			args = append(args, "--join", peer.Addr)
 		}
 	}
 	if node.InDirectory() {
-		args = append(args, "--silence", directorySilence.String())
+		args = append(args, "--silence", deploy.DirectorySilence.String())
 	} else if directory := inCell(s.Nodes, fleet.DirectoryCell); len(directory) > 0 {
 		args = append(args, "--directory", strings.Join(addrsOf(directory), ","))
 	}

@@ -52,7 +52,7 @@ type Spec struct {
 // live, placement has settled and every span has its standby. If it cannot, and
 // the fleet was not up before, it leaves no process behind.
 func Up(ctx context.Context, dir string, spec Spec) (*Fleet, error) {
-	f, err := openOrCreate(dir, spec.Shape)
+	f, err := OpenOrCreate(dir, spec.Shape)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,8 @@ func ShapeOf(dir string) Shape {
 	return DefaultShape
 }
 
-func openOrCreate(dir string, shape Shape) (*Fleet, error) {
+// OpenOrCreate returns the fleet in a folder. A new one gets its nodes and their ports, and none is started.
+func OpenOrCreate(dir string, shape Shape) (*Fleet, error) {
 	shape = cmp.Or(shape, ShapeOf(dir))
 	shape.Directory = shape.Directory && shape.Cells == 1 // It goes without saying for more.
 	if err := shape.validate(); err != nil {
@@ -199,3 +200,10 @@ func (f *Fleet) Destroy() error {
 	}
 	return nil
 }
+
+// EveryNodeLeads is the node flag that tests and drills begin with, so that a fault on any node hits both leaders and
+// followers. A later LeadersFollowLoad restores the product's default.
+const (
+	EveryNodeLeads    = "--ranges-per-node=2"
+	LeadersFollowLoad = "--ranges-per-node=auto"
+)

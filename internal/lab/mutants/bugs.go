@@ -15,6 +15,33 @@ var Bugs = []Bug{
 		}},
 	},
 	{
+		Name:   "leaky-seal",
+		Story:  "a range goes on taking writes after it is sealed for a merge",
+		Merges: true,
+		edits: []edit{{
+			file: "internal/replication/replica/serve.go",
+			old:  " || t.replica.IsSealed()",
+		}},
+	},
+	{
+		Name:   "merged-window",
+		Story:  "a merged range takes its right side's request ids for new ones",
+		Merges: true,
+		edits:  []edit{{file: "internal/storage/eval/merge.go", old: "m.Window.absorb(right.Window, retryWindow)"}},
+	},
+	{
+		Name:  "silent-loss",
+		Story: "a feed goes on after a failover without saying which delivered changes were dropped",
+		Feeds: true,
+		edits: []edit{{file: "internal/model/changefeed/read.go", old: "r.answer.dropped = &kept"}},
+	},
+	{
+		Name:  "skipped-log",
+		Story: "after a split, a feed's consumer starts at the end of the new range's log",
+		Feeds: true,
+		edits: []edit{{file: "internal/model/changefeed/read.go", old: "r.moveTo(l.first, l.born)", new: "r.moveTo(l.next, l.newest)"}},
+	},
+	{
 		Name:  "unconfirmed-read",
 		Story: "a leader answers reads without asking a majority whether it still leads",
 		edits: []edit{{
@@ -37,8 +64,26 @@ var Bugs = []Bug{
 		Story: "retry records never reach the store, so a retry is applied again",
 		edits: []edit{{
 			file: "internal/storage/store/buffer.go",
+<<<<<<< HEAD
 			old:  "b.retries.add(slotted{retry, window.SlotFor(retry.Lasting)})\n\t\tb.byID.add(hashOfID(retry.Position, retry.ID))",
 			new:  "_ = retry",
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+			old:  "b.retries.add(slotted{retry, slot})\n\t\tb.byID.add(hashOfID(retry.Position, retry.ID))",
+			new:  "_ = retry",
+=======
+			old:  "b.retries.add(item{e.Retries[i].Position, number, offsets[i]})\n\t\tb.byID.add(hash)",
+			new:  "_, _ = offsets, hash",
+		}},
+	},
+	{
+		Name:  "silent-salvage",
+		Story: "a shard reopens by itself while its old cell is away",
+		Carts: true,
+		edits: []edit{{
+			file: "internal/multicell/shardkeeper/reopen.go",
+			old:  `case failure.Code == "unreachable":`,
+			new:  "case failed:\nreturn nil, nil\ncase false:",
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}},
 	},
 	{
@@ -47,8 +92,8 @@ var Bugs = []Bug{
 		Store: true,
 		edits: []edit{{
 			file: "internal/storage/store/overlay.go",
-			old:  "if latest == nil {",
-			new:  "if latest == nil || !affects(latest, sec) {",
+			old:  "if b == nil {",
+			new:  "if b == nil || !latest.affects(sec) {",
 		}, {
 			file: "internal/storage/eval/sweep.go",
 			old:  "row, found, err := e.view.row(entry.Position, entry.Key)",
@@ -67,22 +112,46 @@ var Bugs = []Bug{
 	},
 	{
 		Name:  "gap-in-filter",
-		Story: "a Bloom filter lacks the keys that were flushed while it was being built, and so hides them",
+		Story: "keys that are committed during a flush are forgotten with those that it flushed, so the Bloom filters hide them",
 		Store: true,
 		edits: []edit{{
-			file: "internal/storage/store/spill.go",
-			old:  "h.building.add(hash)",
-			new:  "",
+			file: "internal/storage/store/tablefilter/set.go",
+			old:  "u.room = 0",
+			new:  "_ = u",
 		}},
 	},
 	{
 		Name:  "id-not-in-filter",
-		Story: "a Bloom filter lacks the request IDs that were flushed after it was built, so their retries run again",
+		Story: "the Bloom filters lack the request IDs that are in the memtable, so their retries run again",
 		Store: true,
 		edits: []edit{{
-			file: "internal/storage/store/spill.go",
-			old:  "add(hashOfUndated(retry.Position, retry.ID))",
+			file: "internal/storage/store/filter.go",
+			old:  "filterPriority(key, key) > 0",
+			new:  "filterPriority(key, key) == 1",
 		}},
+	},
+	{
+		Name:  "stale-absence",
+		Story: "a key that reading ahead found absent still counts as absent after a spill has stored it",
+		Store: true,
+		edits: []edit{{file: "internal/storage/store/misses.go", old: "name[1], commits})", new: "name[1]})"}},
+	},
+	{
+		Name:  "id-run-not-stored",
+		Story: "Pebble does not name the index of a spill's request IDs, so after a restart their retries run again",
+		Store: true,
+		edits: []edit{{file: "internal/storage/store/idruns.go", old: "return batch.Set(runKey(run), run.Append(nil), nil)", new: "return nil"}},
+	},
+	{
+		Name:  "unsynced-retry-file",
+		Story: "Pebble names retry records in a file that has not been synced, so a power cut leaves the store corrupt",
+		edits: []edit{{file: "internal/storage/store/retryfile/retryfile.go", old: ", syncDir(f.fs, f.dir)); err != nil", new: "); err != nil"}},
+	},
+	{
+		Name:  "retry-file-deleted-early",
+		Story: "a retry file is deleted before the deletion of its keys is durable, and a crash brings those back",
+		Store: true,
+		edits: []edit{{file: "internal/storage/store/retryfiles.go", old: "if len(unused) > 0 {", new: "if false {"}},
 	},
 	{
 		Name:  "uncounted-expire",
@@ -120,7 +189,7 @@ var Bugs = []Bug{
 		Story: "a leader dates entries by its machine's wall clock, and not by the cell time",
 		edits: []edit{{
 			file: "internal/replication/multiraft/clock.go",
-			old:  "Wall: h.clock.Now(reading),",
+			old:  "Wall: n.clock.Now(reading),",
 			new:  "Wall: reading.Wall,",
 		}},
 	},
@@ -212,6 +281,30 @@ var Bugs = []Bug{
 			old:  "return len(f.waiting) > 0 && f.waiting[0].at <= through",
 			new:  "return len(f.waiting) > 0",
 		}},
+	},
+	{
+		Name:      "stale-page",
+		Story:     "a page of a backfill overwrites the rows that the stream has changed since it was read",
+		Backfills: true,
+		edits:     []edit{{file: "internal/storage/eval/backfill.go", old: "_, page.Changes[i].Superseded =", new: "_ ="}},
+	},
+	{
+		Name:      "early-page",
+		Story:     "a page of a backfill is written before the stream has come as far, so it may be from a history that its home loses",
+		Backfills: true,
+		edits:     []edit{{file: "internal/multicell/backfill/session.go", old: "return p.source.copied >= p.last", new: "return true"}},
+	},
+	{
+		Name:  "skipped-by-watch",
+		Story: "a range that a watch hands back is taken to have closed as far as the ranges that stay",
+		Fleet: true,
+		edits: []edit{{file: "internal/multicell/stream/watch.go", old: "w.returns++", new: "w.returns++\nf.closed = max(f.closed, returned.Time)"}},
+	},
+	{
+		Name:  "unrecovered-partition",
+		Story: "a new receiver does not apply what its predecessor's workers had stored of the last segment",
+		Fleet: true,
+		edits: []edit{{file: "internal/multicell/stream/partition.go", old: "r.apply(t, shipments)", new: "_ = shipments"}},
 	},
 	{
 		Name:     "one-witness",

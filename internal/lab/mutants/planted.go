@@ -27,7 +27,11 @@ type Bug struct {
 	Large bool   // It shows only with requests at the size limits.
 	Store bool   // It is for the randomized test of the store and the evaluator, and not for the simulation.
 
-	Restores bool // It shows only after disks have been put back.
+	Backfills bool // It shows only in a backfill of many pages.
+	Merges    bool // It shows only where ranges merge.
+	Carts     bool // It shows only in an inventory.
+	Feeds     bool // It shows only in a change feed.
+	Restores  bool // It shows only after disks have been put back.
 
 	edits []edit
 }
@@ -35,8 +39,10 @@ type Bug struct {
 // An edit replaces text that occurs exactly once in a file of the module.
 type edit struct{ file, old, new string }
 
-// All returns the Bugs, the Recorded bugs, and the Unguarded builds.
-func All() []Bug { return slices.Concat(Bugs, Recorded, Unguarded) }
+// All returns the Bugs, the Recorded bugs, the Unguarded builds, the one with all the MissingChecks, and the later releases.
+func All() []Bug {
+	return slices.Concat(Bugs, Recorded, Unguarded, []Bug{AllMissingChecks(), NextRelease, UngatedRelease})
+}
 
 // Named finds one of All.
 func Named(name string) (Bug, error) {

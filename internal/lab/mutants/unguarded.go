@@ -7,14 +7,14 @@ var Unguarded = []Bug{
 		Name:  "no-admission",
 		Story: "nodes serve all classes alike, in order of arrival and whatever the deadline, and refuse only when a queue is full",
 		edits: []edit{
-			{file: "internal/replication/admission/queue.go", old: "if q.Class == System || q.delay() <= target {", new: "if true {"},
+			{file: "internal/replication/admission/queue.go", old: "if q.Class == System || q.delay() <= target || q.isBystander() && q.delay() <= bystanderDelay {", new: "if true {"},
 			{file: "internal/replication/admission/queue.go", old: "if cmd.Timeout > 0 {", new: "if false {"},
 			{file: "internal/replication/admission/queue.go", old: "\tif q.Class == System {\n", new: "\tif true {\n"},
 			{file: "internal/replication/admission/queue.go", old: "g := q.gate; q.Class {", new: "g := q.gate; System {"},
 			{file: "internal/replication/admission/gate.go", old: "return g.now < g.overloadedUntil", new: "return false"},
 			{file: "internal/replication/admission/gate.go", old: "return g.now < g.pressedUntil", new: "return false"},
 			{file: "internal/replication/admission/gate.go", old: "return g.now < g.crowdedUntil", new: "return false"},
-			{file: "internal/multicell/stream/pace.go", old: "page: minPage}", new: "page: maxLimit}"},
+			{file: "internal/multicell/backfill/throttle.go", old: "minPace = 64 << 10", new: "minPace = 16 << 20"},
 		},
 	},
 	{

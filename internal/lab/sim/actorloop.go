@@ -20,11 +20,14 @@ import (
 // An actorLoop is the shell of a process's actor host. It stands where package node's
 // actorLoop does, and is nil in a cell that stands alone and has no jobs.
 type actorLoop struct {
-	process   *process
-	actorHost *actorhost.Host
-	fleet     *fleet.Map
-	stirred   bool // The actor host is due to run.
-	alarm     time.Duration
+	process    *process
+	actorHost  *actorhost.Host
+	receivers  *actorhost.Receivers
+	schedulers *actorhost.Schedulers // Nil if there are no jobs.
+	fleet      *fleet.Map
+	aliases    *fleet.Aliases
+	stirred    bool // The actor host is due to run.
+	alarm      time.Duration
 }
 
 var _ actorhost.Node = (*actorLoop)(nil)
@@ -35,22 +38,30 @@ func newActorLoop(p *process, config *multiraft.Config) *actorLoop {
 	if s.globe == nil && s.owners == nil {
 		return nil
 	}
-	d.actorHost = actorhost.New(actorhost.Config{
+	actors := actorhost.Config{
 		Cell: s.name, Region: s.region, CellID: s.latest.CellID, Origin: p.machine.reading(p.started), World: newRangeClient(s, p), Node: d,
 		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace, Alone: s.globe == nil, Jobs: d.jobs(),
-		StreamMemory: s.settings.limits.streamMemory,
-		Skipped:      func() time.Duration { return p.cellTime.Skipped(p.time()) },
-		Missed:       p.cellTime.Missed,
-		HasCellTime:  p.cellTime.Known,
-		SavedMap:     p.machine.drive.fleetMap,
-	})
+		StreamMemory:     s.settings.limits.streamMemory,
+		StreamThresholds: s.streamThresholds,
+		BackfillRate:     s.settings.limits.backfillRate,
+		Skipped:          func() time.Duration { return p.cellTime.Skipped(p.time()) },
+		Missed:           p.cellTime.Missed,
+		HasCellTime:      p.cellTime.Known,
+		SavedMap:         p.machine.drive.fleetMap,
+		Headroom:         d.headroom,
+	}
+	hurry := func() { d.post(func() { d.actorHost.Hurry(nil) }) }
+	d.actorHost, d.receivers = actorhost.New(actors), actorhost.NewReceivers(actors, hurry)
+	if actors.Jobs != nil {
+		d.schedulers = actorhost.NewSchedulers(actors)
+	}
 	if s.globe == nil {
 		return d
 	}
 	config.BacklogSize, config.RetryWindow = s.globe.settings.backlog, s.globe.settings.retryWindow
-	config.LeaseWanted = func() { d.post(func() { d.actorHost.Hurry(nil) }) }
+	config.LeaseWanted = hurry
 	config.RoleWanted = func(bounds keyspace.Bounds) { d.post(func() { d.actorHost.AskForRole(bounds) }) }
-	config.WakeStreams = func(bounds keyspace.Bounds) { d.post(func() { d.actorHost.WakeStreams(bounds) }) }
+	config.WakeStreams = func(bounds keyspace.Bounds) { d.post(func() { d.receivers.WakeStreams(bounds) }) }
 	return d
 }
 
@@ -70,12 +81,22 @@ func (d *actorLoop) turn(changed bool) {
 	p := d.process
 	if changed {
 		led := p.host.Led()
-		d.post(func() { d.actorHost.Lead(led) })
+		d.post(func() {
+			d.actorHost.Lead(led)
+			d.receivers.Lead(led)
+			if d.schedulers != nil {
+				d.schedulers.Lead(led)
+			}
+		})
 	}
 	d.stirred = false
 	reading := p.time()
 	now := eval.Time{Wall: p.cellTime.Now(reading), Mono: reading.Mono}
-	wait := p.machine.trueTime(min(d.actorHost.Run(now)-now.Mono, time.Minute))
+	wake := min(d.actorHost.Run(now), d.receivers.Run(now))
+	if d.schedulers != nil {
+		wake = min(wake, d.schedulers.Run(now))
+	}
+	wait := p.machine.trueTime(min(wake-now.Mono, time.Minute))
 	if at := p.site.now + wait; d.alarm <= p.site.now || at < d.alarm {
 		d.alarm = at
 		p.site.after(wait, func() {
@@ -89,6 +110,10 @@ func (d *actorLoop) turn(changed bool) {
 func (d *actorLoop) close() {
 	if d != nil {
 		d.actorHost.Close()
+		d.receivers.Close()
+		if d.schedulers != nil {
+			d.schedulers.Close()
+		}
 	}
 }
 
@@ -96,7 +121,13 @@ func (d *actorLoop) close() {
 // Arriving is called as it gets there, and returns what to do with the answer.
 func (d *actorLoop) submit(cmd kv.Command, arriving func() func(kv.Result)) {
 	if actorhost.Handles(&cmd) {
-		d.post(func() { d.actorHost.Serve(cmd, arriving()) })
+		serve := d.actorHost.Serve
+		if actorhost.IsForReceivers(&cmd) {
+			serve = d.receivers.Serve
+		} else if d.schedulers != nil && actorhost.IsForSchedulers(d.process.site.name, &cmd) {
+			serve = d.schedulers.Serve
+		}
+		d.post(func() { serve(cmd, arriving()) })
 		return
 	}
 	d.process.submit(cmd, cmd.Position(), func() caller {
@@ -180,7 +211,7 @@ func (d *actorLoop) StreamRanges() []keyspace.Bounds {
 }
 
 func (d *actorLoop) SetMap(m *fleet.Map) {
-	d.fleet = m
+	d.fleet, d.aliases = m, m.Aliases(d.process.site.name)
 	d.process.post(func() { d.process.host.SetAdopted(m.Adopted(d.process.site.name)) })
 	if s := d.process.site; s == s.globe.directory {
 		s.stored = s.stored.Merge(m) // The directory calls SetMap once it has stored a map, and never SaveMap.
@@ -193,6 +224,10 @@ func (d *actorLoop) SaveMap(m *fleet.Map) {
 	s.stored = s.stored.Merge(m)
 	s.globe.learn(m)
 	p.later(s.settings.policy.ReportInterval, func() { p.machine.drive.fleetMap = m })
+}
+
+func (d *actorLoop) FollowMap(serial uint64, m *fleet.Map) {
+	d.post(func() { d.receivers.Follow(serial, m) })
 }
 
 func (d *actorLoop) LeasedRanges(done func([]fleet.LeasedRange)) {

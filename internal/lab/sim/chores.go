@@ -34,6 +34,9 @@ type chore struct {
 // logWritten is where a write to the log stops, with its bytes in the page cache and not yet synced.
 const logWritten store.Point = "log written"
 
+// bulkSpill is the size from which a spill writes files of its own. Two nodes in three have buffers that reach it.
+const bulkSpill = 4 << 10
+
 // longestStep bounds a slow step. Several ticks and sweeps fit in it, and it is well under the second after which a
 // node calls its disk hung.
 const longestStep = 400 * ms
@@ -205,8 +208,10 @@ func (cs *chores) chooseMaintenance(bounds keyspace.Bounds) (Happening, func() e
 	switch roll := cs.process.site.IntN(100); {
 	case roll < 5: // A compaction costs far more real time than the others.
 		return rangeCompacted, func() error { return st.Compact(context.Background(), bounds) }
+	case roll < 15:
+		return retryFilesCollected, func() error { return st.CollectRetryFiles(context.Background()) }
 	case roll < 50:
-		return filterBuilt, func() error { return st.BuildFilter(context.Background(), bounds.Table, bounds.First) }
+		return filtersLoaded, func() error { return st.LoadFilters(context.Background()) }
 	}
 	return rangeFlushed, func() error { return st.Settle(bounds) }
 }
@@ -233,7 +238,7 @@ func (cs *chores) prefetch(command *kv.Command, at keyspace.Position) {
 type backgroundSettings struct {
 	slowSteps   float64       // The share of the store's steps that take up to longestStep, while faults strike.
 	prefetches  float64       // The share of commands whose rows are read ahead.
-	maintenance bool          // Whether nodes build filters, compact, and flush buffers that are not yet full.
+	maintenance bool          // Whether nodes load filters, compact, and flush buffers that are not yet full.
 	sweepPause  time.Duration // Between passes that delete expired rows. Zero for the real 10 s.
 }
 

@@ -73,7 +73,7 @@ func (c *client) work(next func() (cellcheck.Family, []kv.Op)) {
 // to chance, a write usually gets there first and shows it that it is deposed.
 func (cs *clients) challenge(bounds keyspace.Bounds, former, latest cell.NodeID) {
 	s := cs.site
-	if !cs.running || former == 0 || former == latest || bounds.Table == cell.GroupTable {
+	if !cs.running || former == 0 || former == latest || bounds.Table == cell.GroupTable || !cs.workload.canAddress(bounds) {
 		return
 	}
 	c, family := cs.newClient(), cs.workload.within(bounds)

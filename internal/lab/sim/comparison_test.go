@@ -82,7 +82,9 @@ func TestStoryABackfillThatCannotBeginOpensItsColdHome(t *testing.T) {
 
 // One range of the home sends nothing, so the others' entries pile up in the receiver until it pulls no more of them.
 func TestStoryAStandbyWithAFullBacklogOpensItsColdHome(t *testing.T) {
-	tellOfFleet(t, plainFleet(), func(sc *scene) {
+	settings := plainFleet()
+	settings.cell.policy.SplitSize = 1 << 30 // Half of the range would not fill the receiver's room for it.
+	tellOfFleet(t, settings, func(sc *scene) {
 		sc.splitHomeRange(sc.span())
 		watched := sc.watchedRange(sc.span().Home)
 		var pulledAt time.Duration

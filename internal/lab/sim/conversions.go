@@ -41,16 +41,18 @@ type conversion struct {
 type conversions map[rowVersion][]conversion
 
 // pullIn returns the pull that a command carries, or nil.
-func pullIn(cmd *kv.Command) *eval.Pull {
+func pullIn(cmd *kv.Command) *eval.Pull { return controlIn(cmd).Pull }
+
+// controlIn returns the zero Control if a command carries none, or a malformed one.
+func controlIn(cmd *kv.Command) (control eval.Control) {
 	if len(cmd.Ops) != 1 || cmd.Ops[0].Kind != kv.Control {
-		return nil
+		return eval.Control{}
 	}
-	// A Control is encoded as its answer is. One that is malformed is no pull.
-	var control eval.Control
+	// A Control is encoded as its answer is.
 	if _, err := eval.ParseAnswer(kv.Result{Code: kv.OK, Items: []kv.Item{{Value: cmd.Ops[0].Value}}}, &control); err != nil {
-		return nil
+		return eval.Control{}
 	}
-	return control.Pull
+	return control
 }
 
 // watchPull is called as a command reaches a process. It returns the function to call with the answer.

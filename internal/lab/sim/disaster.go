@@ -10,7 +10,7 @@ import (
 func (s *site) destroy() {
 	s.note(cellDestroyed, nil)
 	s.tracef(nil, "%s is destroyed", s.name)
-	s.destroyed = true
+	s.destroyed, s.lastTables = true, slices.Clone(s.globe.chronicle.Map.Tables)
 	s.calm()
 	s.each((*machine).cutPower)
 	s.globe.chronicle.Destroyed(s.name)

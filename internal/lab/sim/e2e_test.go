@@ -5,11 +5,11 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/lab/gocmd"
@@ -52,26 +52,36 @@ func TestDozensOfRecoverySeeds(t *testing.T) {
 // symptoms say how each planted bug should show. Any other failure would only
 // mean that the bug had broken something else.
 var symptoms = map[string]string{
-	"early-ack":           `when it was synced only on`,
-	"unconfirmed-read":    `is not linearizable \(Illegal\)`,
-	"trusted-disk":        `is not linearizable \(Illegal\)|differs|have both led|has two entries|has lost the map|another replica had`,
-	"forgotten-retry":     `ran a second time`,
-	"uncounted-expire":    `a frame cannot be read: malformed frame`,
-	"uncounted-kept-rows": `a frame cannot be read: malformed frame`,
-	"unstreamable-entry":  `a message of \d+ bytes cannot be sent`,
-	"zero-lag":            `lag understated`,
-	"no-fence":            `two homes`,
-	"unfenced-node":       `two homes`,
-	"range-watermarks":    `no prefix`,
-	"one-witness":         `an old home answers|a home is behind its standby`,
-	"unheard-failed-cell": `an old home answers|a home is behind its standby`,
-	"early-grant":         `two instances`,
-	"no-task-fence":       `an old lease wrote`,
-	"two-pools":           `two pools`,
-	"own-clock":           `has moved the time of|refused a true date`,
-	"own-clock-at-start":  `has moved the time of|refused a true date`,
-	"client-clock":        `refused a true date`,
-	"own-clock-for-jobs":  `wrong date|ended early`,
+	"early-ack":             `when it was synced only on`,
+	"unconfirmed-read":      `is not linearizable \(Illegal\)`,
+	"trusted-disk":          `is not linearizable \(Illegal\)|differs|have both led|has two entries|has lost the map|another replica had`,
+	"forgotten-retry":       `ran a second time`,
+	"unsynced-retry-file":   `the store is corrupt: retry`,
+	"uncounted-expire":      `a frame cannot be read: malformed frame`,
+	"uncounted-kept-rows":   `a frame cannot be read: malformed frame`,
+	"unstreamable-entry":    `a message of \d+ bytes cannot be sent`,
+	"leaky-seal":            `differs at index|ran a second time|not linearizable`,
+	"merged-window":         `ran a second time`,
+	"zero-lag":              `lag understated`,
+	"no-fence":              `two homes`,
+	"unfenced-node":         `two homes`,
+	"range-watermarks":      `no prefix`,
+	"stale-page":            `that are not the same in the standby|expiry index`,
+	"early-page":            `that are not the same in the standby`,
+	"skipped-by-watch":      `lag understated|no prefix`,
+	"unrecovered-partition": `lag understated|no prefix|that are not the same in the standby`,
+	"one-witness":           `an old home answers|a home is behind its standby`,
+	"unheard-failed-cell":   `an old home answers|a home is behind its standby`,
+	"silent-salvage":        `P2[56]: cart`,
+	"silent-loss":           `the last change of|a counter fell or repeated`,
+	"skipped-log":           `the last change of|did not rise by one|is missing|lacks the acknowledged write`,
+	"early-grant":           `two instances`,
+	"no-task-fence":         `an old lease wrote`,
+	"two-pools":             `two pools`,
+	"own-clock":             `has moved the time of|refused a true date`,
+	"own-clock-at-start":    `has moved the time of|refused a true date`,
+	"client-clock":          `refused a true date`,
+	"own-clock-for-jobs":    `wrong date|ended early`,
 }
 
 // sideEffects are other ways in which a planted bug really shows. A seed that fails in such a way neither counts
@@ -81,6 +91,12 @@ var sideEffects = map[string]string{
 
 	// The scheduler's clock jumped by over a day, so it forgot a job that had just ended.
 	"own-clock-for-jobs": `an accepted job is dropped`,
+}
+
+// commonSideEffects show about as often as their bug's symptom. See expectShareOfSymptom.
+var commonSideEffects = map[string]string{
+	"no-fence":     `loss understated`,
+	"trusted-disk": `converging took more than|ran a second time`, // Its leader never sends again what the old disk lacks.
 }
 
 // allowedFailures is how many seeds may fail before one must have shown the symptom.
@@ -100,13 +116,21 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 			run := "-test.run=TestSeeds"
 			if bug.Fleet {
 				run = "-test.run=TestFleetSeeds"
+			} else if bug.Backfills {
+				run = "-test.run=TestBackfillSeeds"
+			} else if bug.Merges {
+				run = "-test.run=" + mergeTests[bug.Name]
+			} else if bug.Carts {
+				run = "-test.run=TestCartSeeds"
+			} else if bug.Feeds {
+				run = "-test.run=TestFeedSeeds"
 			} else if bug.Restores {
 				run = "-test.run=TestRestoreSeeds"
 			} else if bug.Jobs {
 				run = "-test.run=TestJobSeeds"
 			}
-			if bug.Name == "no-fence" {
-				expectShareOfSymptom(t, program, run, symptoms[bug.Name], "loss understated")
+			if other := commonSideEffects[bug.Name]; other != "" {
+				expectShareOfSymptom(t, program, run, regexp.MustCompile(symptoms[bug.Name]), regexp.MustCompile(other))
 				return
 			}
 			args := []string{run, "-seeds=1000", fmt.Sprint("-failures=", allowedFailures)}
@@ -132,7 +156,7 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 // expectShareOfSymptom is for a bug that shows in two ways about equally often, so that chance decides which comes
 // first. It demands the symptom in a larger share of the failures than allowedFailures does, but of a larger sample.
 // Every other failure must show the side effect. See journal/651.
-func expectShareOfSymptom(t *testing.T, program, run, symptom, sideEffect string) {
+func expectShareOfSymptom(t *testing.T, program, run string, symptom, sideEffect *regexp.Regexp) {
 	const wanted, sample = 3, 8
 	output, _ := exec.CommandContext(t.Context(), program, run, "-seeds=1000", fmt.Sprint("-failures=", sample)).CombinedOutput()
 	failures := failuresBySeed(output)
@@ -142,12 +166,12 @@ func expectShareOfSymptom(t *testing.T, program, run, symptom, sideEffect string
 	shown := 0
 	for i, failure := range failures {
 		switch {
-		case strings.Contains(failure.text, symptom):
+		case symptom.MatchString(failure.text):
 			if i < sample { // How many more seeds were under way depends on the number of cores.
 				shown++
 				t.Log(failure.text)
 			}
-		case !strings.Contains(failure.text, sideEffect):
+		case !sideEffect.MatchString(failure.text):
 			t.Errorf("the bug broke something else: %s", failure.text)
 		}
 	}
@@ -169,4 +193,33 @@ func failuresBySeed(output []byte) (failures []seedFailure) {
 	}
 	slices.SortFunc(failures, func(a, b seedFailure) int { return cmp.Compare(a.seed, b.seed) })
 	return failures
+}
+
+// Most stories reach only their own check, so one build lacks them all. With CELLSTONE_SOAK=1, each has a build of its own.
+func TestStoriesCatchEveryMissingCheck(t *testing.T) {
+	const reachesAnother = "order-ignores-standbys" // Its needless failover would meet wait-ignores-standby.
+	build := func(bug mutants.Bug) string {
+		program, err := bug.BuildTest(t.Context(), t.TempDir(), "./internal/lab/sim")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return program
+	}
+	lacksAll := build(mutants.AllMissingChecks())
+	for _, check := range mutants.MissingChecks {
+		program := lacksAll
+		if os.Getenv("CELLSTONE_SOAK") != "" || check.Name == reachesAnother {
+			program = build(check.Bug)
+		}
+		output, _ := exec.CommandContext(t.Context(), program, "-test.run="+check.Test+"$").CombinedOutput()
+		if !regexp.MustCompile(`seed \d+ failed .*(` + check.Symptom + `)`).Match(output) {
+			t.Errorf("%s did not catch %s:\n%s", check.Test, check.Name, output)
+		}
+	}
+}
+
+// mergeTests name what finds each bug of merges soonest.
+var mergeTests = map[string]string{
+	"leaky-seal":    "TestMergeSeeds",
+	"merged-window": "TestStoryARetryFindsItsRecordAfterAMerge",
 }

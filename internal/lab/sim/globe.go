@@ -29,6 +29,7 @@ func RunFleet(seed uint64, trace io.Writer) Outcome {
 	}
 	return playFleet(w, settings, func(g *globe) {
 		g.shoppers.start()
+		g.shoppers.callOldHomes()
 		defer g.startSizeClient(sizeModeOf(seed), g.homeOfSizeTag)()
 		fate := tempt(g)
 		g.wait(turmoil)
@@ -118,11 +119,14 @@ type membership struct {
 	globe        *globe // Nil if it stands alone.
 	name, region string
 
-	nemesis   *nemesis   // Nil between storms.
-	buried    *cell.Map  // The last whose abandoned ranges were noted.
-	stored    *fleet.Map // The newest of every record that the cell has ever had.
-	restores  int
-	destroyed bool
+	nemesis    *nemesis   // Nil between storms.
+	buried     *cell.Map  // The last whose abandoned ranges were noted.
+	stored     *fleet.Map // The newest of every record that the cell has ever had.
+	restores   int
+	destroyed  bool
+	lastTables []fleet.Table // Those of the fleet when it was destroyed.
+
+	overloaded bool // As far as a forecast of headroom can tell.
 
 	metadataLostAt time.Duration // When a fault took the metadata range's majority. Zero once it is healed.
 	leaseRefusals  int           // Requests that its nodes have refused for want of a lease.

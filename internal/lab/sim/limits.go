@@ -8,6 +8,7 @@ type nodeLimits struct {
 	requestMemory  int
 	unstoredMemory uint64
 	streamMemory   int
+	backfillRate   int
 	backlog        uint64
 }
 

@@ -18,6 +18,8 @@ type member struct {
 	reportAt       time.Duration
 	leads          uint64 // The term in which it leads the metadata range, or zero.
 	cellController *controllerRun
+	reportsTo      *controllerRun
+	abridger       controller.Abridger
 
 	confirmed *cell.Map // The last that the host was given as such.
 }
@@ -67,7 +69,7 @@ func (m *member) confirm(current *cell.Map) {
 	}
 	if m.confirmed == nil || current != m.confirmed && current.Version >= m.confirmed.Version {
 		m.confirmed = current
-		m.process.host.Confirm(current)
+		m.process.host.Confirm(current, current.PlacedOn(m.process.machine.id))
 	}
 }
 
@@ -125,6 +127,11 @@ func (m *member) report() {
 		// Pebble's own estimate depends on when it happened to compact.
 		report.StatusReport.Replicas[i].Bytes = s.ranges.size(report.StatusReport.Replicas[i].Range)
 	}
+	if to != m.reportsTo {
+		m.reportsTo = to
+		m.abridger.Acknowledge(0)
+	}
+	report = m.abridger.Abridge(report)
 	sent := p.time().Mono
 	s.network.call(p, to.process, func() {
 		if !to.over() {
@@ -139,6 +146,7 @@ func (m *member) report() {
 				if reply.CellTime != 0 {
 					p.host.FollowCellTime(reply.CellTime, sent, p.time().Mono)
 				}
+				m.abridger.Acknowledge(reply.Has)
 				m.takeNews(to, reply.News)
 				m.obey(reply)
 			})
@@ -153,6 +161,9 @@ func (m *member) obey(reply controller.Reply) {
 		switch {
 		case order.Shed != nil && !p.site.unadvised:
 			p.site.tracef(p.machine, "may shed from r%d: %+v", order.Range, *order.Shed)
+			p.host.Order(order)
+		case order.AbsorbedBy != 0:
+			p.site.note(absorbedDiscarded, nil)
 			p.host.Order(order)
 		case order.DiscardBefore != 0:
 			p.site.tracef(p.machine, "must discard its learner of r%d", order.Range)
@@ -174,6 +185,8 @@ func kindOf(order cell.Order) Happening {
 	switch {
 	case order.Split != nil:
 		return splitOrdered
+	case order.MergeInto != 0:
+		return mergeOrdered
 	case order.Lead != 0:
 		return leadOrdered
 	case order.Repair:

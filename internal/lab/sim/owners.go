@@ -123,7 +123,8 @@ func (o *owners) submit(j *order) {
 	o.unanswered++
 	call(home, scheduler.MethodSubmit, req, jobTimeout, func(a adminapi.Acceptance, err error) {
 		o.unanswered--
-		o.tracef(nil, "%s was submitted to %s: %+v %v", j.Spec.Name, home.name, a, err)
+		answer, _ := json.Marshal(a) // It holds a pointer, whose address would differ from run to run.
+		o.tracef(nil, "%s was submitted to %s: %s %v", j.Spec.Name, home.name, answer, err)
 		switch {
 		case j.Accepted:
 		case err == nil && (a.Standby != "" || home.globe == nil || !o.running):

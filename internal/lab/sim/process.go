@@ -13,9 +13,12 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/replication/replica"
+	"github.com/cellstone/cellstone/internal/replication/rounds"
+	"github.com/cellstone/cellstone/internal/replication/snapshot"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -30,6 +33,7 @@ type process struct {
 
 	store     *store.Store
 	host      *multiraft.Host
+	pacer     *rounds.Pacer
 	chores    chores
 	member    member
 	actorLoop *actorLoop
@@ -40,6 +44,7 @@ type process struct {
 
 	events, requests []func()      // Waiting for a turn.
 	nudged           bool          // One is on its way.
+	inTick           bool          // Requests are waiting for the pacer.
 	alarm            time.Duration // When the host wants one anyway.
 	turns            int
 	idleTurns        int // In a row, without a wait between them.
@@ -73,16 +78,36 @@ func (p *process) open() {
 		Logger:     slog.New(slog.DiscardHandler),                    // Pebble logs from goroutines of its own.
 		Failed:     func(err error) { panic(err) },
 
+		BulkSize:    bulkSpill,
 		Interleaver: &p.chores.runner,
 	})
 	p.check(err)
 	config := multiraft.Config{
+<<<<<<< HEAD
 		Self: m.id, Boot: cell.Boot(p.boot), Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
 		Silence: silence, RetryWindow: retryWindow, ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
 		Seal: m.drive.seal, Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
+		Silence: silence, RetryWindow: retryWindow, ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
+		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
+=======
+		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
+		Silence: silence, RetryWindow: cmp.Or(s.settings.retryWindow, retryWindow),
+		ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
+		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	}
+	config.Gate = admission.NewGate()
+	p.pacer = rounds.NewPacer(config.Gate)
+	if s.settings.background.maintenance {
+		config.KnownSize = func(keyspace.Bounds) uint64 { return 1 << 30 } // So consistency checks go in pieces.
 	}
 	config.SweepPause = s.settings.background.sweepPause
 	s.settings.limits.configure(&config)
+	if s.settings.copiesInPieces {
+		config.SizeOf = func(keyspace.Bounds) (uint64, error) { return 4 * snapshot.DefaultPieceSize, nil }
+	}
 	p.actorLoop = newActorLoop(p, &config)
 	p.host, err = multiraft.New(config, p.time())
 	p.check(err)
@@ -179,11 +204,16 @@ func (p *process) turn() {
 	if p.turns++; p.turns == mostTurns {
 		p.site.failf("%v has taken %d turns, which means a storm of messages", p.machine, mostTurns)
 	}
-	p.host.Begin(p.time())
-	for _, f := range slices.Concat(p.take(&p.events), p.take(&p.requests)) {
+	now := p.time()
+	p.host.Begin(now)
+	for _, f := range slices.Concat(p.take(&p.events), p.takeRequests(now)) {
 		f()
 	}
-	p.setAlarm(p.host.End(), idle)
+	wake := p.host.End()
+	if next := p.pacer.Next(); next > now.Mono {
+		wake = min(wake, next)
+	}
+	p.setAlarm(wake, idle)
 	if p.actorLoop.turn(p.changed); p.changed {
 		p.changed = false
 		statusReport := p.host.StatusReport()
@@ -193,6 +223,25 @@ func (p *process) turn() {
 		p.site.ranges.observe(p.machine, statusReport)
 		p.member.observe(statusReport)
 	}
+}
+
+// takeRequests takes none until the next round is due.
+func (p *process) takeRequests(now celltime.Reading) []func() {
+	if !p.pacer.Due(now.Mono, len(p.requests)) {
+		return nil
+	}
+	var taken []func()
+	if p.inTick { // A real loop waits for its connections at the end of a tick.
+		taken, p.requests = p.requests, nil
+	} else {
+		taken = p.take(&p.requests)
+	}
+	p.pacer.Took(now.Mono, p.cellTime.Now(now), len(taken))
+	p.inTick = p.pacer.Next() > now.Mono
+	if wait := p.pacer.Next() - now.Mono; wait > rounds.MaxTick {
+		p.site.failf("%v makes requests wait %v for a round", p.machine, wait)
+	}
+	return taken
 }
 
 // take empties a queue, or now and then only its front: many goroutines feed a

@@ -217,17 +217,38 @@ func (p *rangeCall) witness(at *machine, arrived time.Duration, result kv.Result
 			_, _ = eval.ParseAnswer(result, &pulled) // A refusal shows in the code.
 			request, _ = json.Marshal(eval.Control{Pull: pull})
 			answer, _ = json.Marshal(pulled)
+		} else if control := controlIn(&p.cmd); control.Apply != nil { // So are these.
+			var applied eval.Applied
+			_, _ = eval.ParseAnswer(result, &applied)
+			request, _ = json.Marshal(control)
+			answer, _ = json.Marshal(applied)
 		}
 		p.site.tracef(at, "answers %s in table %d: %s -> %v %s", p.site.name, p.cmd.Table, request, result.Code, answer)
 	}
 	var applied eval.Applied
+	var backfilled eval.Backfilled
 	switch {
 	case result.Code != kv.OK || g == nil:
 	case op.Kind == kv.Call && p.cmd.Table == cell.GroupTable && p.site == g.directory:
 		g.overhear(result.Items[0].Value, arrived)
 	case op.Kind == kv.Control && p.site == p.to:
-		if _, err := eval.ParseAnswer(result, &applied); err == nil && applied.Done {
+		_, notApplied := eval.ParseAnswer(result, &applied)
+		_, notBackfilled := eval.ParseAnswer(result, &backfilled)
+		if notApplied == nil && applied.Done || notBackfilled == nil && backfilled.Taken {
 			g.chronicle.Copied(p.cmd.Table, op.Value)
+		}
+		if applied.Done && controlIn(&p.cmd).Apply.Seals {
+			g.witnessRows(at, applied.Bounds)
+		}
+	}
+}
+
+// witnessRows tells the chronicle of the rows that a range's leader has in its store. A page of a backfill is not sent
+// again if it has been committed, even if its leader died before it could answer.
+func (g *globe) witnessRows(leader *machine, bounds keyspace.Bounds) {
+	for row, err := range leader.process.store.Within(bounds, nil) {
+		if err == nil {
+			g.chronicle.Copied(bounds.Table, row.Value)
 		}
 	}
 }

@@ -12,7 +12,8 @@ type settings struct {
 	batch          int     // The last so many nodes are in that pool.
 	drift          float64 // As in fleetSettings, for a cell that stands alone.
 
-	bufferSize            int // Zero for a different one on each node.
+	bufferSize            int           // Zero for a different one on each node.
+	retryWindow           time.Duration // Zero for the usual one.
 	logSize               int64
 	consistencyCheckEvery time.Duration
 	policy                placement.Policy
@@ -27,6 +28,8 @@ type settings struct {
 
 	clients int
 	bulky   bool // Some values are large, so that snapshots have chunks and ranges split by size.
+
+	copiesInPieces bool // Every range counts as large when it is copied.
 }
 
 // Elections keep their real timers. The slow ones are cut to seconds.

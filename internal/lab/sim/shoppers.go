@@ -86,7 +86,7 @@ func spanOf(m *fleet.Map, l *fleetcheck.List) (fleet.Span, bool) {
 func (sh *shopper) nextWrite() *purchase {
 	i := sh.pickList()
 	if sh.open[i].Writes >= listSize {
-		sh.open[i] = sh.chronicle.NewList(sh.open[i].Table)
+		sh.open[i] = sh.chronicle.NewList(sh.open[i].TableName())
 	}
 	sh.last = sh.open[i]
 	sh.made = append(sh.made, sh.write(sh.last, sh.chance(0.05)))
@@ -250,11 +250,19 @@ func (p *purchase) present(to fleet.Copy, m *machine, then func(kv.Result)) {
 	cmd := p.cmd
 	cmd.Table, cmd.Seen = to.Table, p.seen[to.Cell]
 	cmd.SeenSignature = p.signatures[to.Cell]
+	restore, found := p.resolveAlias(&cmd, m)
+	if !found {
+		then(kv.Result{Code: kv.NotHome})
+		return
+	}
 	m.process.actorLoop.submit(cmd, func() func(kv.Result) {
 		attempt := fleetcheck.Attempt{List: p.list, Write: p.write, Copy: to, Remote: cmd.Remote, Arrived: p.now}
 		p.chronicle.Arrive(attempt)
 		freezes := m.fullFreezes
 		return func(result kv.Result) {
+			if restore != nil {
+				result = restore(result)
+			}
 			attempt.Frozen = m.fullFreezes != freezes
 			p.absorb(kv.AppendResult(nil, &result))
 			p.tracef(m, "answers %s %v remote=%v in table %d -> %v epoch %d clock %d lag %v again=%v", p.list.Prefix, p.write, cmd.Remote, to.Table, result.Code, result.Epoch, result.Clock, result.Lag, result.Duplicate)
@@ -286,9 +294,41 @@ func (p *purchase) count(result *kv.Result) {
 		refusedNoLease:     result.Code == kv.NoLease,
 		readTooStale:       result.Code == kv.Lagging && remote,
 		writerTooFarAhead:  result.Code == kv.Lagging && !remote,
+
+		sharedHomeAnswered:    ok && !remote && p.list.Shared != "",
+		sharedStandbyAnswered: ok && remote && p.list.Shared != "",
 	} {
 		if did {
 			p.tally[what]++
 		}
 	}
+}
+
+// callOldHomes reads a key at both the new and the old home of each span that is failed over, for a while. Other shoppers
+// often wait out a long call just then, and so an old home that still serves could go unasked.
+func (ss *shoppers) callOldHomes() {
+	const interval, calls = 100 * ms, 30
+	type failover struct {
+		span  fleet.SpanID
+		epoch fleet.Epoch
+	}
+	sh, made := ss.newShopper(nil), map[failover]int{}
+	var call func()
+	call = func() {
+		if !ss.running {
+			return
+		}
+		for _, s := range ss.chronicle.Map.Spans {
+			list := slices.IndexFunc(ss.open, func(l *fleetcheck.List) bool { return l.In(s) })
+			for _, old := range s.RetiredCopies {
+				if key := (failover{s.ID, old.Epoch}); old.Failover != 0 && list >= 0 && made[key] < calls {
+					made[key]++
+					sh.read(ss.open[list], false).send(s.Home, nil)
+					sh.read(ss.open[list], false).send(old.Copy, nil)
+				}
+			}
+		}
+		ss.after(interval, call)
+	}
+	call()
 }

@@ -27,9 +27,13 @@ type Outcome struct {
 }
 
 // Run runs one seed. If trace is not nil, it tells the run there, line by line.
-func Run(seed uint64, trace io.Writer) Outcome {
+func Run(seed uint64, trace io.Writer) Outcome { return runAdjusted(seed, trace, func(*settings) {}) }
+
+// runAdjusted is Run, with changes to the settings that the seed gives.
+func runAdjusted(seed uint64, trace io.Writer, adjust func(*settings)) Outcome {
 	w := newWorld(seed, trace)
 	settings := randomSettings(w.dice)
+	adjust(&settings)
 	if sizeModeOf(seed) == largeRequests {
 		settings.makeRoomForLargeRequests()
 	}

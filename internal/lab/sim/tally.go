@@ -36,7 +36,8 @@ var (
 	slowStep                 = happening("slow step of background work")
 	rangeFlushed             = happening("buffer flushed early")
 	rangeCompacted           = happening("range compacted")
-	filterBuilt              = happening("Bloom filter built")
+	retryFilesCollected      = happening("retry files collected")
+	filtersLoaded            = happening("Bloom filters loaded")
 	rowsPrefetched           = happening("rows prefetched")
 	voteCast                 = happening("vote cast")
 	termLed                  = happening("term led")
@@ -56,6 +57,12 @@ var (
 	splitOrdered             = happening("controller ordered a split")
 	leadOrdered              = happening("controller ordered a hand-over")
 	nodeDrained              = happening("node drained")
+)
+
+// What it does only in some kinds of run.
+const (
+	pieceFetched Happening = "piece of a large range fetched"
+	pieceRefused Happening = "piece asked of a node that lacks it"
 )
 
 // What is done to it.

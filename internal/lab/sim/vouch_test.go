@@ -290,3 +290,21 @@ func TestStoryAnAdoptionGoesByWhatWasSaidInFailingItsStandbyOver(t *testing.T) {
 		l.mustHaveAdopted(old)
 	})
 }
+
+// The directory dies after it has recorded an adoption, and before a second cell has stored that.
+func TestStoryAnAdoptionOutlivesTheDeathOfTheDirectory(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+		mend, _ := l.goBackAlone(home)
+		old := l.watched()
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		l.directory.each((*machine).cutPower)
+		mend()
+		l.wait(15 * time.Second)
+		l.mustStayClosed(old.Home)
+
+		l.directory.each((*machine).start)
+		l.mustReopen()
+		l.mustHaveAdopted(old)
+		l.must(l.salvageable()[lateOrder], "the standby does not list %s", lateOrder)
+	})
+}

@@ -128,6 +128,10 @@ func (w *wiretap) snapshot(from *machine, m *snapshot.Message) {
 		w.site.note(chunkSent, from)
 	case snapshot.Installed:
 		w.site.note(snapshotInstalled, from)
+	case snapshot.Absent:
+		w.site.note(pieceRefused, from)
+	case snapshot.Fetch:
+		w.site.note(pieceFetched, from)
 	}
 }
 
@@ -152,7 +156,13 @@ func describe(m message.Message) string {
 		text, _ := json.Marshal(m.Notice) // It was JSON a moment ago.
 		return fmt.Sprintf("r%d %s", m.Range, text)
 	}
+<<<<<<< HEAD
 	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined", "unwanted"}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined"}
+=======
+	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined", "fetch", "busy", "absent"}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	text := fmt.Sprintf("snapshot %04x %s", m.Snapshot.Transfer>>48, steps[m.Snapshot.Step])
 	if state := m.Snapshot.State; state != nil {
 		text += fmt.Sprintf(" r%d generation %d at %d/%d", state.Range.ID, state.Range.Generation, state.Term, state.Index)

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
@@ -56,16 +57,24 @@ func (w *workload) family(tag string) cellcheck.Family {
 
 // within returns a family whose tag is within bounds.
 func (w *workload) within(bounds keyspace.Bounds) cellcheck.Family {
-	for _, family := range w.families {
-		if bounds.Contains(family.Table, keyspace.PositionOf([]byte(family.Prefix))) {
-			return family
-		}
+	if i := slices.IndexFunc(w.families, isWithin(bounds)); i >= 0 {
+		return w.families[i]
 	}
 	for i := 0; ; i++ {
 		if prefix := fmt.Sprintf("{probe%d.%d}/", i, bounds.Table); bounds.Contains(bounds.Table, keyspace.PositionOf([]byte(prefix))) {
 			return w.use(cellcheck.Family{Table: bounds.Table, Prefix: prefix})
 		}
 	}
+}
+
+// canAddress reports whether within would return. It tries tags until one has a hash within the bounds, which takes
+// too long once a range has been halved over 26 times.
+func (w *workload) canAddress(bounds keyspace.Bounds) bool {
+	return bounds.Last-bounds.First >= 1<<(64-26)-1 || slices.ContainsFunc(w.families, isWithin(bounds))
+}
+
+func isWithin(bounds keyspace.Bounds) func(cellcheck.Family) bool {
+	return func(f cellcheck.Family) bool { return bounds.Contains(f.Table, keyspace.PositionOf([]byte(f.Prefix))) }
 }
 
 func (w *workload) use(family cellcheck.Family) cellcheck.Family {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/cellstone/cellstone/internal/multicell/stream"
 )
 
 const (
@@ -38,6 +40,8 @@ type world struct {
 
 	conversions conversions
 
+	streamThresholds stream.Thresholds
+
 	trace   io.Writer // Nil for none.
 	digest  *xxhash.Digest
 	tally   Tally
@@ -51,6 +55,8 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{dice: newDice(seed), trace: trace, digest: xxhash.New(), tally: Tally{}, ambush: func(Happening, *machine) {}}
 	w.routes = newRoutes(w)
 	w.conversions = conversions{}
+	// Streams of a few ranges have watches with even seeds, and partitions with the last two of every four.
+	w.streamThresholds = []stream.Thresholds{{WatchFrom: 1, PartitionRanges: 1}, {}, {WatchFrom: 1}, {PartitionRanges: 1}}[seed%4]
 	return w
 }
 

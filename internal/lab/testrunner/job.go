@@ -66,6 +66,8 @@ func newJob(s *suite, test string, runsAlone bool, recorded times, b budget) *jo
 	j.priority = j.seconds()
 	if !known || len(j.later) > 0 {
 		j.priority = math.Inf(1)
+	} else if j.seconds() < quickSeconds {
+		j.priority += timeout.Seconds()
 	}
 	return j
 }

@@ -20,7 +20,7 @@ func jobsOf(s *suite, b budget, costs map[string]cost) (*queue, times) {
 	return q, recorded
 }
 
-func TestUnknownJobsStartFirstAndThenTheLongest(t *testing.T) {
+func TestUnknownJobsStartFirstAndThenTheQuickOnes(t *testing.T) {
 	s := &suite{pkg: &pkg{Dir: "x"}}
 	q, recorded := jobsOf(s, budgetFor(32, 100<<10), map[string]cost{"Short": {1, 1, 1}, "Long": {100, 1, 1}, "Middle": {10, 1, 1}})
 	q.add(newJob(s, "New", false, recorded, q.budget))
@@ -28,7 +28,7 @@ func TestUnknownJobsStartFirstAndThenTheLongest(t *testing.T) {
 	for j := q.start(0); j != nil; j = q.start(0) {
 		order = append(order, j.test)
 	}
-	if want := []string{"New", "Long", "Middle", "Short"}; !reflect.DeepEqual(order, want) {
+	if want := []string{"New", "Middle", "Short", "Long"}; !reflect.DeepEqual(order, want) {
 		t.Errorf("got %v, want %v", order, want)
 	}
 }

@@ -11,15 +11,21 @@ import (
 const (
 	// realTimeShare is the share of the cores that tests with real clocks may reserve. Each reserves its average use, and
 	// the rest is for their peaks. Lower it first if drills starve.
+<<<<<<< HEAD
 	realTimeShare = 0.55
 
 	// That share shrinks with the machine's pace, which is measured over about paceMemory. It never falls below leastSpeed
 	// times itself, so that a run takes at most about half as long again for it. journal/5800 has the reasons.
 	paceMemory = 20 * time.Second
 	leastSpeed = 0.65
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	realTimeShare = 0.6
+=======
+	realTimeShare = 0.65
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// leastFleetCores is reserved for each long test with real processes, however little it uses. It limits how many
-	// fleets share the disk: 12 on 32 cores.
+	// fleets share the disk: 13 on 32 cores.
 	leastFleetCores = 1.5
 
 	// leastCores is reserved for any other test with real clocks.
@@ -42,6 +48,9 @@ const (
 	// than its machine.
 	memoryShare      = 0.7
 	mostMiBForOneCPU = 8 << 10
+
+	// Jobs that are shorter than this go before the others. They are nine in ten, so most failures show in the first minutes.
+	quickSeconds = 15
 
 	// timeout is for one job. There is none for a package, or for the whole run.
 	timeout = time.Hour

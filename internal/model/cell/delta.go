@@ -89,8 +89,13 @@ func (m *Map) Apply(d *Delta) *Map {
 	next.Removed = merge(m.Removed, d.Rows.Removed, func(a, b Removal) int { return cmp.Compare(a.Node, b.Node) })
 	next.Tables = merge(m.Tables, d.Rows.Tables, func(a, b Table) int { return cmp.Compare(a.ID, b.ID) })
 	next.Ranges = merge(m.Ranges, d.Rows.Ranges, compareRanges)
-	if next.Ledger.Holdings != 0 && len(d.Rows.Tables)+len(d.Rows.Ranges) > 0 {
-		next.Ranges = keep(next.Ranges, func(p *Placement) bool { return !next.Abandons(p.Bounds) })
+	if d.MayAbsorb() {
+		next.Ranges = withoutAbsorbed(next.Ranges)
+	}
+	isAbandoned := func(p Placement) bool { return next.Abandons(p.Bounds) }
+	hasCopies := slices.ContainsFunc(next.Tables, func(t Table) bool { return t.Copy })
+	if hasCopies && (len(d.Rows.Tables) > 0 || slices.ContainsFunc(d.Rows.Ranges, isAbandoned)) {
+		next.Ranges = slices.DeleteFunc(slices.Clone(next.Ranges), isAbandoned)
 	}
 	next.Nodes = merge(m.Nodes, d.Rows.Nodes, compareNodes)
 	if len(d.Rows.Removed) > 0 {

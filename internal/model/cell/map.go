@@ -6,8 +6,11 @@ package cell
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
@@ -67,18 +70,33 @@ type Table struct {
 	Replicas int              `json:"replicas"`
 	Changed  uint64           `json:"changed,omitempty"`
 
+	Resized bool `json:"resized,omitempty"` // Some ranges may not have that many: Replicas was altered, or a domain was dead.
+
+	Feed changefeed.Settings `json:"feed,omitzero"` // Only in a cell that stands alone.
+
+	// These are as in a fleet.Table, for an inventory of a cell that stands alone.
+	Shards        int                `json:"shards,omitempty"`
+	Keep          time.Duration      `json:"keep_ns,omitempty"`
+	RestoredCells inventory.CellList `json:"restored_cells,omitempty"`
+
 	// Copy marks a table that the cell keeps for its fleet. Only its Parts are kept,
 	// and no range of it should reach across two. Parts only ever split or go, and
 	// the row stays when all have gone, to tell the nodes so.
 	Copy  bool              `json:"copy,omitempty"`
 	Parts []keyspace.Bounds `json:"parts,omitempty"`
 
+<<<<<<< HEAD
 	// FreedTrusts outlast the ranges of the parts that have gone. A node that was away may have writes that they gave up.
 	FreedTrusts []FreedTrust `json:"freed_trusts,omitempty"`
 
 	// FirstRange is the ID of the first range that the table was given. If the map loses a copy, the fleet has it made
 	// again under the same table ID, and this tells the two apart.
 	FirstRange RangeID `json:"first_range,omitempty"`
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// A cell that stands alone drops a table by making it a Copy with no Parts. While it is Dropping, its name is not free.
+	Dropping bool `json:"dropping,omitempty"`
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Abandons reports whether the map shows that a range is of no more use.
@@ -134,6 +152,21 @@ func (m *Map) RangeHolding(table keyspace.TableID, at keyspace.Position) (Placem
 		return Placement{}, false
 	}
 	return m.Ranges[i], true
+}
+
+// RangesIn returns the ranges that overlap some bounds, in order. The result is part of m.
+func (m *Map) RangesIn(bounds keyspace.Bounds) []Placement {
+	startingUpTo := func(at keyspace.Position) int {
+		return sort.Search(len(m.Ranges), func(i int) bool {
+			b := &m.Ranges[i].Bounds
+			return b.Table > bounds.Table || b.Table == bounds.Table && b.First > at
+		})
+	}
+	from, to := startingUpTo(bounds.First), startingUpTo(bounds.Last)
+	if from > 0 && m.Ranges[from-1].Bounds.Overlaps(bounds) {
+		from--
+	}
+	return m.Ranges[min(from, to):to:to]
 }
 
 // TableByID finds a table by its ID.
@@ -238,15 +271,22 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 
 // RangesOn returns the bounds of a table's ranges that have a replica on a node.
 func (m *Map) RangesOn(node NodeID, table keyspace.TableID) (ranges []keyspace.Bounds) {
-	for _, p := range m.Ranges {
-		if p.Bounds.Table != table {
-			continue
-		}
+	for _, p := range m.RangesIn(keyspace.Whole(table)) {
 		if _, holds := p.ReplicaOn(node); holds {
 			ranges = append(ranges, p.Bounds)
 		}
 	}
 	return ranges
+}
+
+// PlacedOn returns the ranges of all tables that have a replica on a node.
+func (m *Map) PlacedOn(node NodeID) (placed []Placement) {
+	for i := range m.Ranges {
+		if slices.ContainsFunc(m.Ranges[i].Replicas, func(r Replica) bool { return r.ID.Node() == node }) {
+			placed = append(placed, m.Ranges[i])
+		}
+	}
+	return placed
 }
 
 // WasRemoved reports whether a node has left the cell for good.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/model/stats"
 )
 
@@ -20,13 +21,16 @@ type StatusReport struct {
 	Counters Counters              `json:"counters"`
 	Use      Use                   `json:"use,omitzero"`
 
+	Build     string            `json:"build,omitempty"` // The program's version.
+	Protocols release.Protocols `json:"protocols,omitzero"`
+
 	// NoRoomFor lists the ranges whose snapshots the node has lately declined because they do not fit on its disk.
 	NoRoomFor []RangeID `json:"no_room_for,omitempty"`
 
 	// SlowTogether says that the node's disk is slow but works, and that most of its peers' disks are no better.
 	SlowTogether bool `json:"slow_together,omitempty"`
 
-	// WarmingUp says that the node has restarted, and would be a slow leader until its store has rebuilt its Bloom filters.
+	// WarmingUp says that the node has restarted, and would be a slow leader until its store has read its Bloom filters.
 	WarmingUp bool `json:"warming_up,omitempty"`
 
 	// CertificateExpired says that nobody can open a new connection to the node, although its old ones still work.
@@ -145,6 +149,7 @@ type ReplicaStatusReport struct {
 
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.
+	// It is also set while a split would only copy a backlog that the last split has copied.
 	Lopsided bool `json:"lopsided,omitempty"`
 
 	// WaitsFor names the nodes that a restarted replica must hear from before
@@ -174,7 +179,7 @@ type ReplicaStatusReport struct {
 // An Order asks a range's leader for one change. Orders are not stored: the
 // controller repeats an order until a status report shows it done, and a range ignores
 // one that was meant for another generation. Exactly one of Voters, Split,
-// Lead, Shed and DiscardBefore is set.
+// MergeInto, Lead, Shed, DiscardBefore and AbsorbedBy is set.
 type Order struct {
 	Range      RangeID    `json:"range"`
 	Generation Generation `json:"generation"`
@@ -187,12 +192,18 @@ type Order struct {
 
 	Split *Split `json:"split,omitempty"`
 
+	// MergeInto is the generation of the left neighbor that is to absorb the range. One node must lead both.
+	MergeInto Generation `json:"merge_into,omitempty"`
+
 	Lead NodeID `json:"lead,omitempty"` // Hand leadership to this voter.
 
 	Shed *Shed `json:"shed,omitempty"` // Unlike the others, it is for a follower.
 
 	// DiscardBefore is for a learner. If its log ends before this epoch, it is from writes that were given up, and is erased.
 	DiscardBefore TrustEpoch `json:"discard_before,omitempty"`
+
+	// AbsorbedBy is for a replica that has missed its range's merge, and may now be erased. See Map.AbsorbedBy.
+	AbsorbedBy Generation `json:"absorbed_by,omitempty"`
 }
 
 // A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/1417.

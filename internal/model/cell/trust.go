@@ -38,10 +38,8 @@ func TermAfterTrust(term uint64, now time.Time) uint64 {
 
 // TrustEpochOfTable returns the latest epoch of any range of a table.
 func (m *Map) TrustEpochOfTable(table keyspace.TableID) (latest TrustEpoch) {
-	for _, p := range m.Ranges {
-		if p.Bounds.Table == table {
-			latest = max(latest, p.TrustEpoch)
-		}
+	for _, p := range m.RangesIn(keyspace.Whole(table)) {
+		latest = max(latest, p.TrustEpoch)
 	}
 	return latest
 }

@@ -13,6 +13,9 @@ func (m *Map) EpochSum() EpochSum {
 	for _, s := range m.orEmpty().Spans {
 		sum += Revision(s.Epoch)
 	}
+	for _, drop := range m.orEmpty().Drops {
+		sum += Revision(drop.Epochs)
+	}
 	return EpochSum(sum.In(m.orEmpty().Era))
 }
 

@@ -27,6 +27,8 @@ type Failover struct {
 	Time    kv.Timestamp     `json:"time"`  // Of the promotion, on the directory's wall clock. It decides nothing.
 	Spans   int              `json:"spans"` // Of users' tables.
 	Streams []PromotedStream `json:"streams"`
+
+	OrderedBy string `json:"ordered_by,omitempty"` // Who gave the standing order that asked for it, if one did.
 }
 
 // A PromotedStream is the state of one stream when its standby was promoted.
@@ -100,8 +102,9 @@ func mergeFailovers(a, b []Failover) []Failover {
 		latest[f.Cell] = max(latest[f.Cell], f.Outage)
 	}
 	all = slices.DeleteFunc(all, func(f Failover) bool { return f.Outage < latest[f.Cell] })
-	inOrder := func(a, b Failover) int {
-		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
-	}
-	return newest(all, inOrder, func(Failover, Failover) int { return 0 })
+	return newest(all, orderFailovers, func(Failover, Failover) int { return 0 })
+}
+
+func orderFailovers(a, b Failover) int {
+	return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
 }

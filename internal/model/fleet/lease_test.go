@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,5 +71,19 @@ func TestRenewingKeepsALeaseFromAnotherSource(t *testing.T) {
 	fromStandby := Lease{Bounds: keyspace.Whole(10), Epoch: 2, Until: LeaseTerm, Source: FromSecondary, Secondary: 11}
 	if got := (Leases{fromManager}).Renew(Leases{fromStandby}, 0); len(got) != 2 {
 		t.Errorf("a lease that may not be enough by itself replaced one that is: %+v", got)
+	}
+}
+
+func TestLeasesSurviveTheirEncoding(t *testing.T) {
+	bounds := keyspace.Bounds{Table: FirstSystemCopy + 1, First: 2, Last: 1 << 63}
+	want := NodeSync{Leases: Leases{
+		{Bounds: bounds, Epoch: 3, Until: LeaseTerm - 1},
+		{Bounds: bounds, Epoch: 4, Until: -1, Source: FromDirectory, Revision: 1 << 60},
+		{Bounds: bounds, Epoch: 5, Source: FromSecondary, Secondary: FirstCopy},
+	}}
+	var got NodeSync
+	text, _ := json.Marshal(want)
+	if err := json.Unmarshal(text, &got); err != nil || !slices.Equal(got.Leases, want.Leases) {
+		t.Errorf("%s is read as %+v: %v", text, got, err)
 	}
 }

@@ -60,6 +60,9 @@ type Follower struct {
 	// further than this copy. Of the copies with Backfill, only the first of a new table is known not to.
 	Replaces bool `json:"replaces,omitempty"`
 
+	// HomeRanges is how many ranges the home had as the backfill began. See Holding.Ranges.
+	HomeRanges int `json:"home_ranges,omitempty"`
+
 	// Due says that an Incoming copy is about to replace a Standby in its own cell.
 	Due bool `json:"due,omitempty"`
 
@@ -89,6 +92,8 @@ type Span struct {
 	Phase    Phase             `json:"phase"`
 	Began    kv.Timestamp      `json:"began,omitempty"` // The epoch, on the directory's wall clock.
 
+	Incarnation Incarnation `json:"incarnation,omitempty"` // Of its table.
+
 	// Handover is the revision in which the last epoch was frozen, if this one began with a move. Every range of
 	// the Home had that revision, and so had those of a Standby that is no Backfill.
 	Handover Revision `json:"handover,omitempty"`
@@ -100,6 +105,9 @@ type Span struct {
 	// LossEpoch is the latest epoch that began with anything but a move, and so may lack writes that had been acknowledged:
 	// after a failover, an adoption, or the loss of the only copy. It is zero if there has been none. See kv.IfLossEpoch.
 	LossEpoch Epoch `json:"loss_epoch,omitempty"`
+
+	// Lossless lists the latest adoptions of a shard's home that lost nothing, by the old standby's word or the directory's.
+	Lossless []Adoption `json:"lossless,omitempty"`
 
 	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
 	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
@@ -140,9 +148,17 @@ type RetiredCopy struct {
 
 	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
+<<<<<<< HEAD
 	// Stated is the watermark of NewHome on which that failover's cut-off and possible loss rest, or zero if they rest on none.
 	// A new home that has less stays closed.
 	Stated kv.Timestamp `json:"stated,omitempty"`
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// PriorLoss is the span's LossEpoch before that failover, or with ByAdoption before the adoption that retired this standby.
+	// Only the spans of inventories' shards record these.
+	PriorLoss  Epoch `json:"prior_loss,omitempty"`
+	ByAdoption bool  `json:"by_adoption,omitempty"`
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.
@@ -151,10 +167,17 @@ type RetiredCopy struct {
 
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 
+<<<<<<< HEAD
 	// NewHomeBegan bounds the versions that the new home had when it took over. It comes with the Cut, and is zero if unknown.
 	NewHomeBegan kv.Version `json:"new_home_began,omitempty"`
 
 	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
+=======
+	// Uncertain says that the new home's copy had a gap, or could not be checked for one. Its Cut is then zero, so writes
+	// that were kept lie beyond it too.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	Uncertain bool `json:"uncertain,omitempty"`
 
 	// Doubted says that the span has gone on from older data since the copy was retired. The Cut then no longer shows what the home

@@ -1,12 +1,18 @@
 package inventory
 
-import "github.com/cellstone/cellstone/internal/model/kv"
+import (
+	"bytes"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
 
 // A finished cart moves to the archive in three writes:
 //
 //  1. Seal it, and wait for the shard's standby. It can then never change, even by a failover, so every copy is the same.
 //  2. Copy it, and wait for the archive's standby.
-//  3. Delete it, and in the same transaction raise the shard's horizon to the date of its id. A shard takes no new cart with an
+//  3. Delete it, and in the same transaction raise the shard's horizon to the date of its id, or of a later cart of the same round. A shard takes no new cart with an
 //     id that old, so no retry can take stock again.
 //
 // The horizon rises only to the dates of real carts, so a wrong clock here cannot make the shard refuse ids for long.
@@ -15,16 +21,28 @@ const (
 	// These keep a batch within one command, which carries each cart twice.
 	maxBatchRows  = 100
 	maxBatchBytes = kv.MaxCommandSize / 4
+
+	// A round waits for two standbys and crosses regions, which takes most of a second. It must carry thousands of
+	// carts to keep up with a busy shard.
+	maxRoundCarts = 32_000
+	maxRoundBytes = 16 << 20
+
+	// These bound the time between two batches of a round.
+	minBatchInterval, maxBatchInterval = 3 * time.Millisecond, 10 * time.Millisecond
+
+	// clockAllowance passes between a copy and its delete. A backup cuts each cell by its own clock, and could otherwise have
+	// the delete without the copy. It is twice the difference of clocks that docs/backup.md allows.
+	clockAllowance = 200 * time.Millisecond
 )
 
 // batches splits rows into runs that each fit in one command.
 func batches[Row any](rows []Row, size func(Row) int) (all [][]Row) {
-	start, bytes := 0, 0
+	start, total := 0, 0
 	for i, row := range rows {
-		bytes += size(row)
-		if i == len(rows)-1 || i-start+1 == maxBatchRows || bytes >= maxBatchBytes {
+		total += size(row)
+		if i == len(rows)-1 || i-start+1 == maxBatchRows || total >= maxBatchBytes {
 			all = append(all, rows[start:i+1])
-			start, bytes = i+1, 0
+			start, total = i+1, 0
 		}
 	}
 	return all
@@ -42,8 +60,10 @@ type finishedCart struct {
 func (inv *Inventory) ArchiveCarts(d Driver, shard Shard) error {
 	c := inv.begin(d)
 	cutoff := c.Wall().Add(-c.layout.Keep)
-	for after := []byte(nil); ; {
-		page, next, err := c.scan(Carts, shard.key(rowCart), after, maxBatchRows)
+	var round []finishedCart
+	for after, size := []byte(nil), 0; ; {
+		// Most passes find few carts that are due, so the pages begin small.
+		page, next, err := c.scan(Carts, shard.key(rowCart), after, min(maxBatchRows+len(round), kv.MaxScanLimit))
 		if err != nil {
 			return err
 		}
@@ -51,13 +71,17 @@ func (inv *Inventory) ArchiveCarts(d Driver, shard Shard) error {
 		if err != nil {
 			return err
 		}
-		for _, batch := range batches(finished, func(cart finishedCart) int { return len(cart.sealed) }) {
-			if err := c.archive(shard, batch); err != nil {
-				return err
-			}
+		for _, cart := range finished {
+			round, size = append(round, cart), size+len(cart.sealed)
 		}
 		if after = next; next == nil || reachedCutoff {
-			return nil
+			return c.archive(shard, round)
+		}
+		if len(round) >= maxRoundCarts || size >= maxRoundBytes {
+			if err := c.archive(shard, round); err != nil {
+				return err
+			}
+			round, size = nil, 0
 		}
 	}
 }
@@ -81,33 +105,77 @@ func finishedBy(cutoff kv.Timestamp, shard Shard, rows []kv.Item) (finished []fi
 	return finished, false, nil
 }
 
+// archive moves one round of carts. Each batch takes its steps without waiting for the others.
 func (c call) archive(shard Shard, carts []finishedCart) error {
-	// A cart that is sealed already is written again, since whoever sealed it may not have heard from the standby.
-	seal := shard.whileOpen(get(shard.key(rowHorizon)))
-	for _, cart := range carts {
-		seal = append(seal, kv.Op{Kind: kv.Put, Key: cart.row.Key, If: unchanged(cart.row), Value: cart.sealed})
+	all := batches(carts, func(cart finishedCart) int { return len(cart.sealed) })
+	if len(all) == 0 {
+		return nil
 	}
-	sealed, err := c.execInShard(shard, c.protected(seal...))
-	if err := mustHold(sealed, err); err != nil {
-		return err
-	}
-	horizon, err := numberIn(sealed.Items[1])
-	if err != nil {
-		return err
-	}
+	// Carts leave twice as fast as they came. That keeps up, and no shopper's cart waits behind a burst of batches.
+	latest := carts[len(carts)-1].id.Born
+	interval := min(max(latest.Sub(carts[0].id.Born)/time.Duration(2*len(all)), minBatchInterval), maxBatchInterval)
+	return c.each(len(all), func(c call, i int) error {
+		c.Wait(nil, time.Duration(i)*interval)
+		horizon, err := c.seal(shard, all[i])
+		if err == nil {
+			err = c.copyToArchive(all[i])
+		}
+		if err != nil {
+			return err
+		}
+		c.Wait(nil, clockAllowance)
+		return c.removeCarts(shard, all[i], horizon, int64(latest))
+	})
+}
 
-	err = c.each(len(carts), func(c call, i int) error {
-		_, err := c.exec(Archive, c.protected(kv.Op{Kind: kv.Put, Key: archiveKey(carts[i].id), Value: carts[i].sealed}))
+// seal returns the shard's horizon.
+func (c call) seal(shard Shard, carts []finishedCart) (horizon int64, _ error) {
+	ops := shard.whileOpen(get(shard.key(rowHorizon)))
+	for i, cart := range carts {
+		op := kv.Op{Kind: kv.Check, Key: cart.row.Key, If: unchanged(cart.row)}
+		// Whoever sealed a cart before may not have heard from the standby. One write is enough to wait for all earlier ones.
+		if i == 0 || !bytes.Equal(cart.row.Value, cart.sealed) {
+			op.Kind, op.Value = kv.Put, cart.sealed
+		}
+		ops = append(ops, op)
+	}
+	sealed, err := c.execInShard(shard, c.protected(ops...))
+	if err := mustHold(sealed, err); err != nil {
+		return 0, err
+	}
+	return numberIn(sealed.Items[1])
+}
+
+// copyToArchive sends one command for each of the archive's tags.
+func (c call) copyToArchive(carts []finishedCart) error {
+	var commands [][]kv.Op
+	var lastTag []byte
+	for _, cart := range carts {
+		key := archiveKey(cart.id)
+		if tag := keyspace.Tag(key); !bytes.Equal(tag, lastTag) {
+			commands, lastTag = append(commands, nil), tag
+		}
+		commands[len(commands)-1] = append(commands[len(commands)-1], put(key, cart.sealed))
+	}
+	return c.each(len(commands), func(c call, i int) error {
+		_, err := c.exec(Archive, c.protected(commands[i]...))
 		return err
 	})
-	if err != nil {
-		return err
-	}
+}
 
-	latest := int64(carts[len(carts)-1].id.Born)
-	remove := shard.whileOpen(raise(shard.key(rowHorizon), horizon, max(horizon, latest)))
-	for _, cart := range carts {
-		remove = append(remove, kv.Op{Kind: kv.Delete, Key: cart.row.Key})
+// removeCarts deletes some carts, and in the same transaction raises the horizon, which it is given a guess of, to at least a date.
+func (c call) removeCarts(shard Shard, carts []finishedCart, horizon, date int64) error {
+	for {
+		ops := shard.whileOpen(raise(shard.key(rowHorizon), horizon, max(horizon, date)))
+		for _, cart := range carts {
+			ops = append(ops, kv.Op{Kind: kv.Delete, Key: cart.row.Key})
+		}
+		result, err := c.execInShard(shard, kv.Command{Ops: ops})
+		if err != nil || result.Code == kv.OK {
+			return err
+		}
+		if horizon, err = numberIn(result.Items[0]); err != nil {
+			return err
+		}
 	}
-	return mustHold(c.execInShard(shard, kv.Command{Ops: remove}))
 }

@@ -16,6 +16,9 @@ type Cart struct {
 	// Duplicate says that the cart was already as asked, perhaps by an earlier attempt of the same call.
 	Duplicate bool
 
+	// Fetched says that the shard had too few units at first.
+	Fetched bool
+
 	// ShardClosed, after a read, says that a failover may have dropped later changes, which a reopening will bring back.
 	ShardClosed bool
 }
@@ -78,16 +81,13 @@ func checkUnfinished(id CartID, r Record) error {
 	return nil
 }
 
-// Cancel frees the units of a hold or an order. It writes the cart even if there is none, and so stops a late attempt.
+// Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a late attempt.
 func (inv *Inventory) Cancel(d Driver, id CartID) (Cart, error) {
 	return inv.begin(d).update(id, change{apply: func(old Record) (Record, error) {
-		switch {
-		case old.State == Canceled || old.State == Expired:
+		if old.State == Canceled || old.State == Expired {
 			return old, nil
-		case old.Sealed:
-			return old, failf(CartArchived, "order %v has been archived, and cannot be canceled; add its units to the stock instead", id)
 		}
-		return Record{State: Canceled, Lines: old.Lines, Order: old.Order}, nil
+		return Record{State: Canceled, Lines: old.Lines, Order: old.Order, Sealed: old.Sealed}, nil
 	}})
 }
 
@@ -115,7 +115,8 @@ func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
 	case found.State == 0:
 		return Cart{}, failf(CartNotFound, "there is no cart %v", id)
 	}
-	return Cart{ID: id, Record: found.Record, ShardClosed: closed && !found.Sealed}, nil
+	isFinal := found.Sealed && found.State != Placed // The failover may have dropped the cancel of a sealed order.
+	return Cart{ID: id, Record: found.Record, ShardClosed: closed && !isFinal}, nil
 }
 
 // CheckOpen returns nil if a shard answers and is open. It makes one attempt, so that a caller can soon try another cell.
@@ -140,7 +141,7 @@ func decodeCart(row kv.Item) (found storedCart, err error) {
 
 // findCart looks in the archive only after the shard. A cart moves the other way, so it cannot be missed.
 func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, error) {
-	ops := []kv.Op{get(shard.cartKey(id)), get(shard.key(rowHorizon))}
+	ops := []kv.Op{get(shard.cartKey(id)), get(shard.key(rowHorizon)), get(shard.canceledKey(id))}
 	if mustBeOpen {
 		ops = shard.whileOpen(ops...)
 	}
@@ -148,15 +149,24 @@ func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, err
 	if err != nil {
 		return storedCart{}, err
 	}
-	rows := result.Items[len(ops)-2:]
+	rows := result.Items[len(ops)-3:]
 	horizon, err := numberIn(rows[1])
 	if err != nil {
 		return storedCart{}, err
 	}
-	if rows[0].Found || int64(id.Born) > horizon {
-		return decodeCart(rows[0])
+	found, err := decodeCart(rows[0])
+	if !rows[0].Found && int64(id.Born) <= horizon {
+		found, err = c.findInArchive(id)
 	}
-	if result, err = c.exec(Archive, kv.Command{Ops: []kv.Op{get(archiveKey(id))}}); err != nil {
+	if rows[2].Found && found.State == Placed {
+		found.State = Canceled
+	}
+	return found, err
+}
+
+func (c call) findInArchive(id CartID) (storedCart, error) {
+	result, err := c.exec(Archive, kv.Command{Ops: []kv.Op{get(archiveKey(id))}})
+	if err != nil {
 		return storedCart{}, err
 	}
 	archived, err := decodeCart(result.Items[0])

@@ -54,6 +54,7 @@ type share struct {
 	free, received, returned int64
 	revision                 revision
 	returnedAt               kv.Version
+	lag                      time.Duration // Of the shard's standby.
 }
 
 // readShares reads some items in one open shard, at one moment. A timeout of zero means the usual one.
@@ -68,7 +69,7 @@ func (c call) readShares(shard Shard, timeout time.Duration, items ...string) ([
 	}
 	var shares []share
 	for rows := range slices.Chunk(result.Items[1:], 3) {
-		s := share{revision: revision{epoch: result.Epoch}, returnedAt: rows[2].Version}
+		s := share{revision: revision{epoch: result.Epoch}, returnedAt: rows[2].Version, lag: result.Lag}
 		for i, counter := range []*int64{&s.free, &s.received, &s.returned} {
 			if *counter, err = numberIn(rows[i]); err != nil {
 				return nil, err
@@ -88,6 +89,11 @@ type holding struct {
 
 	share
 	reached bool
+
+	// These are set by measureSales.
+	active    bool
+	perSecond float64
+	ranDry    bool // It has been selling and has none left, so its demand is unknown.
 }
 
 func (h holding) incoming() int64 { return h.granted - h.received }
@@ -98,6 +104,7 @@ func (h holding) inCarts() int64  { return h.received - h.returned - h.free }
 type count struct {
 	item          string
 	stocked, free int64
+	freeAt        kv.Version // Every write to the home writes `free`. Zero if that row is missing.
 	revisions     []revision // One for each page of the home's rows.
 	holdings      []holding  // Only those with more granted than reclaimed. The others have nothing.
 }
@@ -110,9 +117,13 @@ func (c call) count(item string) (count, error) {
 	if err != nil {
 		return n, err
 	}
-	return n, c.each(len(n.holdings), func(c call, i int) error {
+	return n, c.readHoldings(&n)
+}
+
+func (c call) readHoldings(n *count) error {
+	return c.each(len(n.holdings), func(c call, i int) error {
 		h := &n.holdings[i]
-		shares, err := c.readShares(h.shard, farReadTimeout, item)
+		shares, err := c.readShares(h.shard, farReadTimeout, n.item)
 		if h.reached = err == nil; h.reached {
 			h.share = shares[0]
 		} else if CodeOf(err).Outcome() != kv.Refused {
@@ -122,7 +133,16 @@ func (c call) count(item string) (count, error) {
 	})
 }
 
-func (c call) readHome(item string) (n count, err error) {
+func (c call) readHome(item string) (count, error) {
+	n, err := c.readHomeRows(item)
+	if err == nil && n.revisions[0].latest == 0 && len(n.revisions) == 1 {
+		return n, errUnknownItem(item)
+	}
+	n.holdings = slices.DeleteFunc(n.holdings, func(h holding) bool { return h.granted == h.reclaimed })
+	return n, err
+}
+
+func (c call) readHomeRows(item string) (n count, err error) {
 	n.item = item
 	prefix := homeKey(item, "")
 	var after []byte
@@ -140,10 +160,6 @@ func (c call) readHome(item string) (n count, err error) {
 		}
 		n.revisions = append(n.revisions, seen)
 	}
-	if n.revisions[0].latest == 0 && len(n.revisions) == 1 {
-		return n, errUnknownItem(item)
-	}
-	n.holdings = slices.DeleteFunc(n.holdings, func(h holding) bool { return h.granted == h.reclaimed })
 	return n, nil
 }
 
@@ -157,7 +173,7 @@ func (n *count) note(name string, row kv.Item) error {
 		n.stocked = value
 		return nil
 	case name == rowFree:
-		n.free = value
+		n.free, n.freeAt = value, row.Version
 		return nil
 	}
 	kind, shardName, _ := strings.Cut(name, "/")
@@ -165,12 +181,7 @@ func (n *count) note(name string, row kv.Item) error {
 	if err != nil {
 		return err
 	}
-	i := n.indexOf(shard)
-	if i < 0 {
-		i = len(n.holdings)
-		n.holdings = append(n.holdings, holding{shard: shard})
-	}
-	switch h := &n.holdings[i]; kind + "/" {
+	switch h := n.holdingOf(shard); kind + "/" {
 	case rowGranted:
 		h.granted = value
 		h.grantedAt = row.Version
@@ -182,8 +193,26 @@ func (n *count) note(name string, row kv.Item) error {
 	return nil
 }
 
+// holdingOf adds an empty holding if the shard has none.
+func (n *count) holdingOf(shard Shard) *holding {
+	i := n.indexOf(shard)
+	if i < 0 {
+		i = len(n.holdings)
+		n.holdings = append(n.holdings, holding{shard: shard})
+	}
+	return &n.holdings[i]
+}
+
 func (n *count) indexOf(shard Shard) int {
 	return slices.IndexFunc(n.holdings, func(h holding) bool { return h.shard == shard })
+}
+
+// grantedSince returns the units that a shard has been granted beyond a total.
+func (n *count) grantedSince(shard Shard, total int64) int64 {
+	if i := n.indexOf(shard); i >= 0 {
+		return max(0, n.holdings[i].granted-total)
+	}
+	return 0
 }
 
 // available returns the units that are in no cart, in the places that were reached.
@@ -209,7 +238,7 @@ func (n *count) unreachable() (cells []string) {
 // confirm reads everything again. If nothing has changed, the first count was true at the moment when confirm was called.
 func (c call) confirm(first count) (exact bool, err error) {
 	second, err := c.count(first.item)
-	if err != nil || !slices.Equal(first.revisions, second.revisions) || !slices.Equal(first.holdings, second.holdings) {
+	if err != nil || !slices.Equal(first.revisions, second.revisions) || !slices.EqualFunc(first.holdings, second.holdings, sameRows) {
 		return false, err
 	}
 	if len(first.unreachable()) > 0 {
@@ -218,39 +247,43 @@ func (c call) confirm(first count) (exact bool, err error) {
 	return true, first.checkBalance()
 }
 
+func sameRows(a, b holding) bool {
+	a.lag = b.lag
+	return a == b
+}
+
 // checkBalance tests the first invariant on an exact count. Only a copy that went back to older disks can break it.
 func (n *count) checkBalance() error {
 	total := n.available()
 	for _, h := range n.holdings {
 		if min(h.incoming(), h.outgoing(), h.inCarts()) < 0 {
-			return failf(Damaged, "shard %v and the home of %q disagree about its units; stop sales, and count the stock", h.shard, n.item)
+			return failf(Damaged, "shard %v and the home of %q disagree about its units; run `cellstone inventory check`", h.shard, n.item)
 		}
 		total += h.inCarts()
 	}
 	if total != n.stocked {
-		return failf(Damaged, "%d units of %q were stocked, but there are %d; stop sales, and count the stock", n.stocked, n.item, total)
+		return failf(Damaged, "%d units of %q were stocked, but there are %d; run `cellstone inventory check`", n.stocked, n.item, total)
 	}
 	return nil
 }
 
-// countFor counts an item for a caller that needs some units. It returns no error only if there seem to be enough.
+// checkEnough returns no error only if a count seems to have the units that a caller needs.
 //
 // It never returns SoldOut itself, but leaves that to knownShortage, after one more attempt at the caller's write. Otherwise
 // an earlier attempt with the same id could take the last units during the count, and its own cart would be called sold out.
-func (c call) countFor(need Line) (count, error) {
-	n, err := c.count(need.Item)
-	if err != nil || n.available() >= need.Quantity {
-		return n, err
+func (c call) checkEnough(n count, need Line) error {
+	if n.available() >= need.Quantity {
+		return nil
 	}
 	if cells := n.unreachable(); len(cells) > 0 {
-		return n, failf(Unavailable, "too few units of %q are within reach, and %s may have more; try again later", need.Item, strings.Join(cells, ", "))
+		return failf(Unavailable, "too few units of %q are within reach, and %s may have more; try again later", need.Item, strings.Join(cells, ", "))
 	}
 	found := shortage{available: n.available(), at: c.Now()}
 	exact, err := c.confirm(n)
 	if exact && err == nil {
 		c.inventory.shortages.remember(need.Item, found)
 	}
-	return n, cmp.Or(err, error(errChanged))
+	return cmp.Or(err, error(errChanged))
 }
 
 // knownShortage returns SoldOut if a recent count, from before the caller's last write was sent, found too few units.

@@ -1,9 +1,9 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -15,7 +15,6 @@ type Code string
 const (
 	SoldOut      Code = "sold_out"       // See Error.Item and Error.Available.
 	CartEnded    Code = "cart_ended"     // It was canceled or has expired, or its id is too old for a new cart.
-	CartArchived Code = "cart_archived"  // The order is older than Layout.Keep, and can no longer be canceled.
 	CartNotFound Code = "cart_not_found" // Only from Inventory.Cart.
 
 	Unavailable Code = "unavailable"  // Units or rows are out of reach, or the deadline has passed.
@@ -37,7 +36,7 @@ const (
 // Outcome classifies a code, as the store's codes are classified.
 func (c Code) Outcome() kv.Outcome {
 	switch c {
-	case SoldOut, CartEnded, CartArchived, CartNotFound:
+	case SoldOut, CartEnded, CartNotFound:
 		return kv.Answered
 	case Unavailable, ShardClosed, Replaying:
 		return kv.Refused
@@ -49,7 +48,7 @@ func (c Code) Outcome() kv.Outcome {
 
 // isPermanent reports whether the code comes from a row that also stops every late attempt of the same call.
 func (c Code) isPermanent() bool {
-	return c == CartEnded || c == CartArchived || c == CartIDReused || c == RequestIDReused
+	return c == CartEnded || c == CartIDReused || c == RequestIDReused
 }
 
 // An Error says why a call did not succeed.
@@ -80,6 +79,7 @@ func failf(code Code, format string, args ...any) *Error {
 
 var (
 	errChanged  = &Error{Code: Unavailable, Detail: "the deadline passed while units were being moved; try again", transient: true}
+	errRefilled = &Error{Code: Unavailable, Detail: errChanged.Detail, transient: true}
 	errDeadline = &Error{Code: Unavailable, Detail: "the deadline has passed; try again", transient: true}
 )
 
@@ -89,7 +89,8 @@ func isTransient(err error) bool {
 }
 
 func errClosed(shard Shard) error {
-	return failf(ShardClosed, "shard %v was failed over, and is closed until its dropped carts are replayed; use another cell for new carts", shard)
+	return failf(ShardClosed, "shard %v may lack its last carts, and is closed until the cell that was failed over is back; use another cell for new carts, "+
+		"or see `cellstone status` for whether to open it with `cellstone inventory reopen NAME %s --accept-loss`", shard, shard.Cell)
 }
 
 func errUnknownItem(item string) error {
@@ -110,8 +111,8 @@ func errorOf(result *kv.Result) error {
 		e.Code = Overflow
 	case code.Outcome() != kv.Invalid && code != kv.Forbidden && code != kv.Superseded:
 		e.Code = Unavailable
-		e.transient = true
+		e.transient = code != kv.Overloaded // The driver has retried that as often as the store can bear.
 	}
-	e.Detail = strings.TrimSuffix(result.Code.String()+": "+result.Detail, ": ")
+	e.Detail = cmp.Or(result.Detail, result.Code.String())
 	return new(e)
 }

@@ -1,15 +1,20 @@
 package inventory
 
 import (
-	"cmp"
+	"errors"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // fetch obtains credits for the needs that a shard cannot meet, in parallel. It may return some together with an error.
 func (c call) fetch(shard Shard, needs []Line) ([]credit, error) {
+	if len(needs) == 1 { // Its share is too low, so it need not be read just to join a fetch.
+		if running := c.inventory.fetches.follow(shareID{shard, needs[0].Item}); running != nil {
+			return nil, c.awaitFetch(running, needs[0])
+		}
+	}
 	items := make([]string, len(needs))
 	for i, need := range needs {
 		items[i] = need.Item
@@ -24,8 +29,8 @@ func (c call) fetch(shard Shard, needs []Line) ([]credit, error) {
 		if have.free >= need.Quantity {
 			return nil
 		}
-		granted, err := c.shareFetch(shard, need, func(demand int64) (safeTotal, error) {
-			return c.replenish(shard, need, need.Quantity-have.free, demand-have.free)
+		granted, err := c.shareFetch(shard, need, have, func(demand int64) (safeTotal, error) {
+			return c.replenish(shard, need, have, demand)
 		})
 		credits[i] = receiveCredit(shard, need.Item, have.received, granted)
 		return err
@@ -33,117 +38,90 @@ func (c call) fetch(shard Shard, needs []Line) ([]credit, error) {
 	return slices.DeleteFunc(credits, credit.isDelivered), err
 }
 
-// replenish has an item's home grant a shard the units that are missing for one need, and if it can, all that are wanted.
-func (c call) replenish(shard Shard, need Line, missing, wanted int64) (safeTotal, error) {
-	granted, err := c.grant(shard, need.Item, wanted)
-	if err == nil && !granted.done && granted.free >= missing {
-		granted, err = c.grant(shard, need.Item, granted.free)
+// replenish has an item's home grant a shard the units that are missing for one need, and if it can, for the whole demand.
+//
+// A grant waits for the standby even if it fails. So the home is read meanwhile, and if it has too few, the recall begins at once.
+func (c call) replenish(shard Shard, need Line, have share, demand int64) (safeTotal, error) {
+	if watcher, ok := c.Driver.(HomeWatcher); ok && watcher.IsSilent(homeKey(need.Item, rowFree)) {
+		return safeTotal{}, failf(Unavailable, "more units of %q are needed, and its home does not answer; try again later", need.Item)
 	}
-	if err != nil || granted.done {
+	missing := need.Quantity - have.free
+	var granted debit
+	var needless atomic.Bool // The grant has succeeded, or no other could.
+	var found *gathering
+	err := c.each(2, func(c call, i int) (err error) {
+		if i == 0 {
+			granted, err = c.grantUpTo(shard, need.Item, missing, demand-have.free)
+			needless.Store(err != nil || granted.done)
+		} else if n, err := c.readHome(need.Item); err == nil && n.free+n.grantedSince(shard, have.received) < missing {
+			found = c.gather(n, shard, need, demand, needless.Load)
+		}
+		return err
+	})
+	if needless.Load() {
+		if found != nil {
+			c.reclaimEach(found.reclaims)
+		}
 		return granted.total, err
 	}
-
-	n, err := c.countFor(need)
-	if err != nil {
-		return safeTotal{}, err
+	if found == nil {
+		n, err := c.readHome(need.Item)
+		if err != nil {
+			return safeTotal{}, err
+		}
+		found = c.gather(n, shard, need, demand, needless.Load)
 	}
-	var own holding // What it has gained since it was read, or has on the way, need not be fetched.
-	if i := n.indexOf(shard); i >= 0 {
-		own = n.holdings[i]
+	if found.err != nil {
+		return safeTotal{}, found.err
 	}
-	gained := own.free + max(0, own.incoming()) - (need.Quantity - missing)
-	missing -= gained
-	wanted -= gained
-	reclaims, atHome := c.recall(n, wanted, &shard)
-	amount := min(wanted, atHome)
-	if amount < max(1, missing) {
-		amount = 0 // That still reclaims, and obtains the total of the units that are on their way to the shard.
-	}
-	if amount == 0 && len(reclaims) == 0 && own.incoming() <= 0 {
-		return safeTotal{}, errChanged
-	}
-	granted, err = c.grant(shard, need.Item, amount, reclaims...)
+	granted, err = c.grant(shard, need.Item, found.amount, found.reclaims...)
 	return granted.total, err
 }
 
-const (
-	// transitGrace is how long units in transit are left to the caller that moved them. After that it is presumed dead.
-	transitGrace = time.Second
-
-	// maxDonors keeps the reclaims of one recall within a command.
-	maxDonors = 32
-)
-
-// A donor is a shard that is asked to give units back.
-type donor struct {
-	holding
-	abandoned int64 // Units on their way to it, which nobody seems to be delivering.
-	returning int64 // Likewise, on their way from it.
-	asked     int64
+// grantUpTo grants a shard the most units, or else all that the home has if those are at least the least.
+func (c call) grantUpTo(shard Shard, item string, least, most int64) (debit, error) {
+	granted, err := c.grant(shard, item, most)
+	if e, ok := errors.AsType[*Error](err); ok && e.Cause == kv.Lagging {
+		e.transient = false // The standby has been behind for seconds.
+	}
+	if err == nil && !granted.done && granted.free >= least {
+		return c.grant(shard, item, granted.free)
+	}
+	return granted, err
 }
 
-func (d donor) spare() int64 { return d.free + d.abandoned }
-
-// recall has the richest shards give units back, until the home would have as many as are wanted there. It returns the
-// credits, and what the home will have with them. A shard that fails is left out. The needy shard keeps its units.
-func (c call) recall(n count, wanted int64, needy *Shard) (reclaims []credit, atHome int64) {
-	donors := c.chooseDonors(n, wanted-n.free, needy)
-	reclaims = make([]credit, len(donors))
-	_ = c.each(len(donors), func(c call, i int) error {
-		d := donors[i]
-		var receipts []credit
-		if d.asked > d.free {
-			granted, err := c.grant(d.shard, n.item, 0)
-			if err != nil {
-				return err
-			}
-			receipts = append(receipts, receiveCredit(d.shard, n.item, d.received, granted.total))
-		}
-		returned, err := c.giveBack(d.shard, n.item, d.asked, receipts...)
-		if err == nil && !returned.done && returned.free > 0 { // It has sold some since the count.
-			returned, err = c.giveBack(d.shard, n.item, returned.free)
-		}
-		reclaims[i] = reclaimCredit(d.shard, n.item, d.reclaimed, returned.total)
-		return err
-	})
-	reclaims = slices.DeleteFunc(reclaims, credit.isDelivered)
-	atHome = n.free
-	for _, cr := range reclaims {
-		atHome += cr.total.units - cr.known
-	}
-	return reclaims, atHome
+// A gathering is the grant that should follow a recall, or the reason why there is none.
+type gathering struct {
+	amount   int64
+	reclaims []credit
+	err      error
 }
 
-// chooseDonors asks each for what is still missing, or for half of what it has if that is more.
-func (c call) chooseDonors(n count, missing int64, needy *Shard) (chosen []donor) {
-	// A wrong wall clock only changes who waits: the call's own age is the second test.
-	isAbandoned := func(since kv.Version) bool { return max(c.Wall().Sub(since), c.Now()-c.began) >= transitGrace }
-	var donors []donor
-	for _, h := range n.holdings {
-		d := donor{holding: h}
-		if isAbandoned(h.grantedAt) {
-			d.abandoned = max(0, h.incoming())
-		}
-		if isAbandoned(h.returnedAt) {
-			d.returning = max(0, h.outgoing())
-		}
-		if needy != nil && h.shard == *needy {
-			d.free, d.abandoned = 0, 0
-		}
-		if h.reached && d.spare()+d.returning > 0 {
-			donors = append(donors, d)
-		}
+// gather completes a count, of which it is given the home's rows, and recalls the units that a shard lacks for its demand.
+func (c call) gather(n count, shard Shard, need Line, demand int64, isNeedless func() bool) *gathering {
+	err := c.readHoldings(&n)
+	if err == nil {
+		err = c.checkEnough(n, need)
 	}
-	slices.SortStableFunc(donors, func(a, b donor) int { return cmp.Compare(b.spare()+b.returning, a.spare()+a.returning) })
-	for _, d := range donors {
-		if missing <= 0 || len(chosen) == maxDonors {
-			break
-		}
-		if missing -= d.returning; missing > 0 {
-			d.asked = min(d.spare(), max(missing, d.spare()/2))
-			missing -= d.asked
-		}
-		chosen = append(chosen, d)
+	if err == nil {
+		c.measureSales(&n, shard)
 	}
-	return chosen
+	if err != nil || isNeedless() {
+		return &gathering{err: err}
+	}
+	var has int64 // What it has on the way need not be fetched.
+	var incoming bool
+	if i := n.indexOf(shard); i >= 0 {
+		own := n.holdings[i]
+		has, incoming = own.free+max(0, own.incoming()), own.incoming() > 0
+	}
+	reclaims, atHome := c.recall(n, demand-has, &shard)
+	amount := min(demand-has, atHome)
+	if amount < max(1, need.Quantity-has) {
+		amount = 0 // That still reclaims, and obtains the total of the units that are on their way to the shard.
+	}
+	if amount == 0 && len(reclaims) == 0 && !incoming {
+		err = errChanged
+	}
+	return &gathering{amount, reclaims, err}
 }

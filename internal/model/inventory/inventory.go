@@ -18,7 +18,8 @@ package inventory
 
 import (
 	"errors"
-	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -47,12 +48,19 @@ type Driver interface {
 	Wall() kv.Timestamp // No invariant rests on it.
 }
 
+// A HomeWatcher is a Driver that can tell that the home of a key in Items has been silent for a while.
+type HomeWatcher interface{ IsSilent(key []byte) bool }
+
 // An Inventory is one process's handle on an inventory. It is safe for concurrent use, and its calls share their fetches.
 // Every error that its methods return is an *Error, except for those of a Salvage.
 type Inventory struct {
 	layout    func() Layout
 	fetches   fetches
 	shortages shortages
+	holds     recentHolds
+
+	fetchingAhead sync.Map    // Its keys are the shareIDs for which that is being done.
+	hasStock      atomic.Bool // A change of stock has succeeded outside any restore.
 }
 
 // New returns a handle. It calls layout at the start of each call, since cells may be added. The result must be valid.
@@ -64,6 +72,8 @@ type call struct {
 	inventory *Inventory
 	layout    Layout
 	began     time.Duration
+
+	needsStandby bool // Its writes wait because the caller asked them to, so they fail where there is no standby.
 }
 
 func (inv *Inventory) begin(d Driver) call {
@@ -98,6 +108,9 @@ func (c call) exec(table Table, cmd kv.Command) (kv.Result, error) {
 		return kv.Result{}, errDeadline
 	}
 	result := c.Exec(table, cmd)
+	if result.Code == kv.NoStandby && !c.needsStandby {
+		return c.execOnOnlyCopy(table, cmd)
+	}
 	return result, errorOf(&result)
 }
 
@@ -130,7 +143,9 @@ func (c call) persist(attempt func() error) error {
 	var pause time.Duration
 	for made := 1; ; made++ {
 		err := attempt()
-		if made >= promptAttempts {
+		if err == errRefilled {
+			pause = 0 // Newer carts would take the units during a pause, again and again.
+		} else if made >= promptAttempts {
 			pause = min(max(2*pause, firstPause), longestPause)
 		}
 		if !isTransient(err) || c.Remaining() <= pause {
@@ -158,7 +173,7 @@ func (d doubt) qualify(err error) error {
 	if !ok || !bool(d) || e.Code.isPermanent() {
 		return err
 	}
-	return &Error{Code: Unknown, Cause: e.Cause, Detail: fmt.Sprintf("it may have taken effect, so repeat it with the same id (%v)", e)}
+	return &Error{Code: Unknown, Cause: e.Cause, Detail: e.Detail + "; repeat the call with the same id to learn whether it took effect"}
 }
 
 // assert stops the process before this package's own mistake can be stored. Bad stored data is an Error instead.

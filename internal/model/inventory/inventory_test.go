@@ -107,7 +107,7 @@ func TestTheStoredFormat(t *testing.T) {
 		"{east-1/0}/item/mug/free":                                    shard.itemKey("mug", rowFree),
 		"{east-1/0}/cart/6651728988000-5e0c41d2a97b3f68":              shard.cartKey(testID),
 		"{east-1/0}/due/00000000000ff/6651728988000-5e0c41d2a97b3f68": shard.dueKey(testID, 255),
-		"east-1/6651728988000-5e0c41d2a97b3f68":                       archiveKey(testID),
+		"{east-1/665172898}8000-5e0c41d2a97b3f68":                     archiveKey(testID),
 		"\x01\x02\x01\x00\x02\x03cap\x02\x03mug\x04\x04gift":          record.encode(),
 	} {
 		if string(got) != want {

@@ -22,8 +22,11 @@ const (
 	rowReturned = "returned"
 
 	// In a shard.
+	rowItem      = "item/"
 	rowCart      = "cart/"
+	rowCanceled  = "canceled/"
 	rowDue       = "due/"
+	rowRepairing = "repairing/"
 	rowHorizon   = "horizon"
 	rowOpen      = "open"
 	rowSettled   = "settled"
@@ -37,11 +40,26 @@ func requestKey(item, requestID string) []byte {
 	return []byte("{" + item + "}:request/" + kv.ParseRequestID(requestID).String())
 }
 
-func (s Shard) key(row string) []byte { return []byte("{" + s.String() + "}/" + row) }
+// key joins the parts of a row's name.
+func (s Shard) key(parts ...string) []byte {
+	size := len(s.Cell) + len("{/0}/")
+	for _, part := range parts {
+		size += len(part)
+	}
+	key := append(append(append(make([]byte, 0, size), '{'), s.Cell...), '/')
+	key = append(strconv.AppendInt(key, int64(s.Number), 10), "}/"...)
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	return key
+}
 
-func (s Shard) itemKey(item, row string) []byte { return s.key("item/" + item + "/" + row) }
+func (s Shard) itemKey(item, row string) []byte { return s.key(rowItem, item, "/", row) }
 
-func (s Shard) cartKey(id CartID) []byte { return s.key(rowCart + id.name()) }
+func (s Shard) cartKey(id CartID) []byte { return s.key(rowCart, id.name()) }
+
+// canceledKey marks an order that was canceled after it had been sealed.
+func (s Shard) canceledKey(id CartID) []byte { return s.key(rowCanceled + id.name()) }
 
 // dueKey sorts a shard's holds by their expiry.
 func (s Shard) dueKey(id CartID, expires kv.Timestamp) []byte {
@@ -58,7 +76,19 @@ func (s Shard) cartAt(key []byte) (CartID, error) {
 	return id, nil
 }
 
-func archiveKey(id CartID) []byte { return []byte(id.String()) }
+// archiveKey is a cart's id, with the cell and most of the date as its tag. So the carts that one cell began within 65 ms can
+// be copied in one command.
+func archiveKey(id CartID) []byte {
+	const taggedDigits = 9
+	name := id.name()
+	return []byte("{" + id.Cell + "/" + name[:taggedDigits] + "}" + name[taggedDigits:])
+}
+
+// archivedCartAt returns the id in a key of the archive.
+func archivedCartAt(key []byte) (CartID, error) {
+	tag, rest, _ := strings.Cut(strings.TrimPrefix(string(key), "{"), "}")
+	return ParseCartID(tag + rest)
+}
 
 func parseShard(text string) (Shard, error) {
 	cell, digits, _ := strings.Cut(text, "/")
@@ -85,6 +115,8 @@ func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
 
 func get(key []byte) kv.Op { return kv.Op{Kind: kv.Get, Key: key} }
 
+func put(key, value []byte) kv.Op { return kv.Op{Kind: kv.Put, Key: key, Value: value} }
+
 func add(key []byte, by int64) kv.Op { return kv.Op{Kind: kv.Add, Key: key, By: by} }
 
 // take subtracts from a counter, and fails if that has too few. A negative n adds.
@@ -95,6 +127,11 @@ func take(key []byte, n int64) kv.Op {
 // raise moves a counter up to a total, and fails unless it has the known value.
 func raise(key []byte, known, total int64) kv.Op {
 	assert(known <= total, "a running total never falls")
+	return replace(key, known, total)
+}
+
+// replace sets a counter, and fails unless it has the known value.
+func replace(key []byte, known, total int64) kv.Op {
 	return kv.Op{Kind: kv.Add, Key: key, By: total - known, Guard: kv.Guard{HasMin: true, Min: total, HasMax: true, Max: total}}
 }
 
@@ -110,9 +147,11 @@ func holdsLossEpoch(key []byte) kv.Op {
 	return kv.Op{Kind: kv.Check, Key: key, If: kv.Condition{Test: kv.IfLossEpoch}}
 }
 
+func (s Shard) isOpen() kv.Op { return holdsLossEpoch(s.key(rowOpen)) }
+
 // whileOpen begins a command with the check that its shard is open.
 func (s Shard) whileOpen(ops ...kv.Op) []kv.Op {
-	return append([]kv.Op{holdsLossEpoch(s.key(rowOpen))}, ops...)
+	return append([]kv.Op{s.isOpen()}, ops...)
 }
 
 // execInShard is exec for a command that begins with whileOpen.
@@ -120,6 +159,9 @@ func (c call) execInShard(shard Shard, cmd kv.Command) (kv.Result, error) {
 	result, err := c.exec(Carts, cmd)
 	if result.Code == kv.ConditionFailed && result.FailedOp == 0 {
 		err = errClosed(shard)
+		if len(result.Items) > 0 && isRepairMark(result.Items[0]) {
+			err = errInRepair(shard)
+		}
 	}
 	return result, err
 }

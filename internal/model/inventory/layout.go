@@ -1,8 +1,10 @@
 package inventory
 
 import (
-	"fmt"
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +24,13 @@ const (
 // Name returns the table's name in an inventory. No user's table has a colon in its name.
 func (t Table) Name(inventory string) string { return inventory + ":" + string(t) }
 
+// SplitTableName is the inverse of Table.Name. It reports false for a table that belongs to no inventory.
+func SplitTableName(name string) (inventory string, table Table, ok bool) {
+	inventory, suffix, _ := strings.Cut(name, ":")
+	table = Table(suffix)
+	return inventory, table, table == Items || table == Carts || table == Archive
+}
+
 const (
 	MaxShardsPerCell = 6
 	DefaultKeep      = time.Hour
@@ -33,6 +42,24 @@ type Layout struct {
 	ShardsPerCell int           // It never changes, or a retry could reach another shard.
 	Keep          time.Duration // A finished cart stays in its shard for this long.
 	NoStandby     bool          // The tables have no standbys, so transfers do not wait for any.
+	Restored      bool          // A restore of a backup created it.
+}
+
+// A CellList is the names of some cells, with slashes between them. Unlike a slice, it can be compared.
+type CellList string
+
+// ListOfCells joins some names.
+func ListOfCells(names []string) CellList { return CellList(strings.Join(names, "/")) }
+
+// AddTo returns some cells, followed by those of the list that are not among them.
+func (l CellList) AddTo(cells []string) []string {
+	cells = slices.Clip(cells)
+	for name := range strings.SplitSeq(string(l), "/") {
+		if name != "" && !slices.Contains(cells, name) {
+			cells = append(cells, name)
+		}
+	}
+	return cells
 }
 
 // Validate finds what is wrong with a layout.
@@ -74,7 +101,7 @@ func (l Layout) ShardOf(id CartID) (Shard, error) {
 	if !slices.Contains(l.Cells, id.Cell) {
 		return Shard{}, failf(UnknownCell, "the inventory has no shard in a cell named %q, only in %s", id.Cell, strings.Join(l.Cells, ", "))
 	}
-	hash := keyspace.PositionOf([]byte(id.name()))
+	hash := keyspace.PositionOf(id.appendName(make([]byte, 0, nameSize)))
 	return Shard{id.Cell, int(uint64(hash) % uint64(l.ShardsPerCell))}, nil
 }
 
@@ -85,7 +112,7 @@ type Shard struct {
 }
 
 // String returns the shard's tag.
-func (s Shard) String() string { return fmt.Sprintf("%s/%d", s.Cell, s.Number) }
+func (s Shard) String() string { return s.Cell + "/" + strconv.Itoa(s.Number) }
 
 // Position returns where the shard's rows are.
 func (s Shard) Position() keyspace.Position { return keyspace.PositionOf(s.key("")) }
@@ -97,10 +124,22 @@ type CartID struct {
 	Random uint64
 }
 
-// nameFormat makes names sort by their dates. Thirteen digits hold any time before kv.MaxTimestamp.
-const nameFormat = "%013x-%016x"
+// Names sort by their dates, since those have a fixed number of digits. Thirteen hold any time before kv.MaxTimestamp.
+const (
+	dateDigits = 13
+	nameSize   = dateDigits + 1 + 16
+)
 
-func (id CartID) name() string { return fmt.Sprintf(nameFormat, int64(id.Born), id.Random) }
+func (id CartID) appendName(b []byte) []byte {
+	var raw [16]byte
+	var digits [32]byte
+	binary.BigEndian.PutUint64(raw[:], uint64(id.Born))
+	binary.BigEndian.PutUint64(raw[8:], id.Random)
+	hex.Encode(digits[:], raw[:])
+	return append(append(append(b, digits[16-dateDigits:16]...), '-'), digits[16:]...)
+}
+
+func (id CartID) name() string { return string(id.appendName(make([]byte, 0, nameSize))) }
 
 func (id CartID) String() string { return id.Cell + "/" + id.name() }
 
@@ -108,8 +147,11 @@ func (id CartID) String() string { return id.Cell + "/" + id.name() }
 func ParseCartID(text string) (id CartID, err error) {
 	cell, name, _ := strings.Cut(text, "/")
 	id.Cell = cell
-	_, err = fmt.Sscanf(name, nameFormat, &id.Born, &id.Random)
-	if err != nil || id.String() != text || id.Born <= 0 || checkName("", cell) != nil {
+	date, random, _ := strings.Cut(name, "-")
+	born, _ := strconv.ParseInt(date, 16, 64) // Bad digits do not print as they were given.
+	id.Born = kv.Timestamp(born)
+	id.Random, err = strconv.ParseUint(random, 16, 64)
+	if err != nil || id.name() != name || id.Born <= 0 || checkName("", cell) != nil {
 		return CartID{}, errBadID(text)
 	}
 	return id, nil

@@ -51,7 +51,7 @@ type Record struct {
 	Lines   []Line       // Sorted by item. A cart that has ended keeps its last lines, but not their units.
 	Order   []byte       // The shop's own text.
 	Expires kv.Timestamp // Of a hold. Until it has been expired, a hold can still be placed.
-	Sealed  bool         // It is in the archive or on its way there, and never changes again.
+	Sealed  bool         // It is in the archive or on its way there, and its row never changes again. See Shard.canceledKey.
 }
 
 // Units returns the lines that the cart has taken from the stock.
@@ -64,6 +64,9 @@ func (r Record) Units() []Line {
 
 // difference returns what a cart takes by going from one record to another. A negative quantity is freed.
 func difference(old, next Record) (lines []Line) {
+	if len(old.Units()) == 0 {
+		return slices.Clone(next.Units())
+	}
 	taken := map[string]int64{}
 	for _, line := range next.Units() {
 		taken[line.Item] += line.Quantity
@@ -82,7 +85,8 @@ func difference(old, next Record) (lines []Line) {
 const recordFormat = 1
 
 func (r Record) encode() []byte {
-	b := codec.AppendUint(nil, recordFormat)
+	const usualHeader, usualLine = 16, 24
+	b := codec.AppendUint(make([]byte, 0, usualHeader+usualLine*len(r.Lines)+len(r.Order)), recordFormat)
 	b = codec.AppendUint(b, r.State)
 	b = codec.AppendBool(b, r.Sealed)
 	b = codec.AppendInt(b, r.Expires)
@@ -118,7 +122,8 @@ func checkLines(lines []Line) ([]Line, error) {
 	if len(lines) > MaxLines {
 		return nil, failf(BadRequest, "a cart has at most %d lines, not %d", MaxLines, len(lines))
 	}
-	sorted := slices.SortedFunc(slices.Values(lines), func(a, b Line) int { return cmp.Compare(a.Item, b.Item) })
+	sorted := append([]Line(nil), lines...)
+	slices.SortFunc(sorted, func(a, b Line) int { return cmp.Compare(a.Item, b.Item) })
 	for i, line := range sorted {
 		switch err := checkItem(line.Item); {
 		case err != nil:

@@ -11,6 +11,29 @@ import (
 // A shard is open while its row `open` holds its span's loss epoch, so a failover closes it at once. Its row `settled` is the
 // latest loss epoch whose dropped writes have been replayed or given up. A shard opens only once its standby has that row.
 
+// A Gate is what a shard's rows say about its reopening.
+type Gate struct {
+	Open bool // The other fields are for a shard that is not.
+
+	Settled   uint64 // The latest loss epoch whose dropped writes have been replayed or given up.
+	Replaying bool   // Some of the next one's have been replayed.
+	Marked    bool   // A repair has closed it.
+}
+
+// ReadGate makes one attempt to read a shard's Gate.
+func (inv *Inventory) ReadGate(d Driver, shard Shard) (Gate, error) {
+	if err := inv.CheckOpen(d, shard); CodeOf(err) != ShardClosed {
+		return Gate{Open: err == nil}, err
+	}
+	rows := []kv.Op{get(shard.key(rowSettled)), get(shard.key(rowReplaying)), get(shard.key(rowOpen))}
+	result, err := inv.begin(d).exec(Carts, kv.Command{Ops: rows})
+	if err != nil {
+		return Gate{}, err
+	}
+	settled, err := numberIn(result.Items[0])
+	return Gate{Settled: uint64(settled), Replaying: result.Items[1].Found, Marked: isRepairMark(result.Items[2])}, err
+}
+
 // A DroppedWrite is a write that a failover left in the old cell.
 type DroppedWrite struct {
 	Key, Value []byte
@@ -61,8 +84,8 @@ func (r reopening) attempt() error {
 	switch open, err := numberIn(result.Items[1]); {
 	case err != nil:
 		return err
-	case open >= r.lossEpoch || settled > r.lossEpoch:
-		// This loss has been dealt with. There may have been a later one.
+	case open >= r.lossEpoch && open < firstRepairMark || settled > r.lossEpoch:
+		// This loss has been dealt with, or a repair is under way. There may have been a later loss.
 		return r.inventory.CheckOpen(r.Driver, r.shard)
 	}
 	stillSettled := kv.Op{Kind: kv.Check, Key: r.shard.key(rowSettled), If: unchanged(settledRow)}
@@ -74,7 +97,8 @@ func (r reopening) attempt() error {
 	if err := r.settle(stillSettled, settled < r.lossEpoch && r.salvage != nil); err != nil {
 		return err
 	}
-	result, err = r.exec(Carts, kv.Command{Ops: r.setToLossEpoch(rowOpen)})
+	notInRepair := holdsLossEpoch(r.shard.key(rowSettled))
+	result, err = r.exec(Carts, kv.Command{Ops: append(r.shard.setToLossEpoch(rowOpen, r.lossEpoch), notInRepair)})
 	if result.Code == kv.ConditionFailed {
 		return errClosed(r.shard)
 	}
@@ -82,8 +106,8 @@ func (r reopening) attempt() error {
 }
 
 // setToLossEpoch fails if there has been another failover since the reopening began.
-func (r reopening) setToLossEpoch(row string) []kv.Op {
-	return []kv.Op{{Kind: kv.Put, Key: r.shard.key(row), Value: decimal(r.lossEpoch)}, holdsLossEpoch(r.shard.key(row))}
+func (s Shard) setToLossEpoch(row string, lossEpoch int64) []kv.Op {
+	return []kv.Op{put(s.key(row), decimal(lossEpoch)), holdsLossEpoch(s.key(row))}
 }
 
 // replay writes each key's last dropped value. Nothing needs merging, because the shard has been closed since.
@@ -121,7 +145,7 @@ func (r reopening) settle(stillSettled kv.Op, replayed bool) error {
 	if !replayed {
 		endReplay.If.Test = kv.IfAbsent
 	}
-	result, err := r.exec(Carts, r.protected(append([]kv.Op{stillSettled, endReplay}, r.setToLossEpoch(rowSettled)...)...))
+	result, err := r.exec(Carts, r.protected(append([]kv.Op{stillSettled, endReplay}, r.shard.setToLossEpoch(rowSettled, r.lossEpoch)...)...))
 	switch {
 	case err != nil || result.Code == kv.OK:
 		return err

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -14,7 +15,10 @@ import (
 
 // A safeTotal is a running total that its standby has. Only grant and giveBack make one. A total that was merely read must
 // never be delivered: a failover could still undo its debit, and the units would then exist twice.
-type safeTotal struct{ units int64 }
+type safeTotal struct {
+	units int64
+	left  int64 // The free units that the debit left behind.
+}
 
 // A credit is the second half of a transfer.
 type credit struct {
@@ -43,9 +47,9 @@ func (c call) execWithCredits(shard *Shard, credits []credit, cmd kv.Command) (r
 			return kv.Result{}, nil
 		}
 		whole := cmd
-		whole.Ops = nil
+		whole.Ops = make([]kv.Op, 0, 1+2*len(credits)+len(cmd.Ops))
 		if shard != nil {
-			whole.Ops = shard.whileOpen()
+			whole.Ops = append(whole.Ops, shard.isOpen())
 		}
 		firstCredit := len(whole.Ops)
 		for _, cr := range credits {
@@ -75,7 +79,19 @@ func (c call) execWithCredits(shard *Shard, credits []credit, cmd kv.Command) (r
 		if credits[(result.FailedOp-firstCredit)/2].known, err = numberIn(result.Items[0]); err != nil {
 			return result, err
 		}
+		if shard == nil && len(credits) > 1 {
+			c.reclaimEach(credits) // The others may have changed too, and each attempt would wait for the standby to learn of one.
+			credits = nil
+		}
 	}
+}
+
+// reclaimEach delivers credits to a home, in parallel. If one fails, its units stay in transit until somebody needs them.
+func (c call) reclaimEach(credits []credit) {
+	_ = c.each(len(credits), func(c call, i int) error {
+		_, err := c.execWithCredits(nil, credits[i:i+1], kv.Command{})
+		return err
+	})
 }
 
 func (c call) receive(shard Shard, credits []credit) error {
@@ -94,6 +110,7 @@ type debit struct {
 func debitOf(result kv.Result) (d debit, err error) {
 	last := result.Items[len(result.Items)-1]
 	if d.done = result.Code == kv.OK; d.done {
+		d.total.left, _ = numberIn(result.Items[len(result.Items)-2])
 		d.total.units, err = numberIn(last)
 	} else {
 		d.free, err = numberIn(last)
@@ -123,12 +140,12 @@ func mustBeStocked(item string) kv.Op {
 }
 
 // giveBack debits n units in a shard, for the item's home, after it has received some. With 0 it only obtains the total.
-func (c call) giveBack(shard Shard, item string, n int64, receipts ...credit) (debit, error) {
+// It allows for the lag that the shard's standby was seen to have.
+func (c call) giveBack(shard Shard, item string, n int64, lag time.Duration, receipts ...credit) (debit, error) {
 	assert(n >= 0, "a return is never undone")
-	result, err := c.execWithCredits(&shard, receipts, c.protected(
-		take(shard.itemKey(item, rowFree), n),
-		add(shard.itemKey(item, rowReturned), n),
-	))
+	cmd := c.protected(take(shard.itemKey(item, rowFree), n), add(shard.itemKey(item, rowReturned), n))
+	cmd.Timeout = commandTimeout + max(0, lag)
+	result, err := c.execWithCredits(&shard, receipts, cmd)
 	if err != nil {
 		return debit{}, err
 	}

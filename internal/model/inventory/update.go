@@ -28,9 +28,11 @@ type update struct {
 	shard Shard
 
 	old     *storedCart // Nil if it must be read.
+	guessed bool        // It is from recentHolds, and no attempt has used it.
 	credits []credit    // Fetched units, which the next write receives.
 	demand  demand
 	doubt   doubt
+	fetched bool
 	answer  Cart
 }
 
@@ -42,7 +44,10 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 	}
 	u := update{call: c, change: ch, id: id, shard: shard, demand: demand{fetches: &c.inventory.fetches, shard: shard}}
 	defer u.demand.set(nil)
-	if ch.likelyNew && !u.isPostdated() {
+	if row := c.inventory.holds.take(id); row != nil {
+		guess, _ := decodeCart(kv.Item{Found: true, Value: row})
+		u.old, u.guessed = &guess, true
+	} else if ch.likelyNew && !u.isPostdated() {
 		u.old = new(storedCart)
 	}
 	if err = c.persist(u.attempt); len(u.credits) > 0 {
@@ -67,7 +72,12 @@ func (u *update) attempt() error {
 	}
 	old := *u.old
 	next, err := u.apply(old.Record)
-	switch {
+	value, guessed := next.encode(), u.guessed
+	duplicate := next.State == old.State && bytes.Equal(value, old.encode())
+	switch u.guessed = false; {
+	case guessed && (err != nil || duplicate): // No write would check the guess.
+		u.old = nil
+		return errChanged
 	case old.State == 0 && old.tooOld:
 		return failf(CartEnded, "the id %v is older than the inventory keeps carts, and has no cart; use a new id", u.id)
 	case old.State == 0 && u.isPostdated():
@@ -75,10 +85,10 @@ func (u *update) attempt() error {
 	case err != nil:
 		return err
 	}
-	u.answer = Cart{ID: u.id, Record: next, Duplicate: bytes.Equal(next.encode(), old.encode())}
+	u.answer = Cart{ID: u.id, Record: next, Duplicate: duplicate, Fetched: u.fetched}
 	switch {
 	case !u.answer.Duplicate:
-		return u.write(old, next)
+		return u.write(old, next, value)
 	case u.waitRemote && old.row.Found:
 		return u.awaitStandby(old)
 	}
@@ -90,17 +100,25 @@ func (u *update) awaitStandby(old storedCart) error {
 	u.doubt = true // The order stands, so no error may say that nothing was taken.
 	u.old = nil
 	check := kv.Op{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)}
-	return mustHold(u.execInShard(u.shard, u.protected(u.shard.whileOpen(check, add(u.shard.key(rowHorizon), 0))...)))
+	return mustHold(u.needingStandby(u.waitRemote).execInShard(u.shard, u.protected(u.shard.whileOpen(check, add(u.shard.key(rowHorizon), 0))...)))
 }
 
 // write changes the cart and its units in one transaction, which also receives the credits.
-func (u *update) write(old storedCart, next Record) error {
-	assert(!old.Sealed && !old.tooOld, "an archived cart never changes")
+func (u *update) write(old storedCart, next Record, value []byte) error {
 	assert(old.State == 0 || old.State == Held || old.State == Placed && next.State == Canceled, "a finished cart takes no units")
-	ops := []kv.Op{{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: next.encode()}}
+	lines := difference(old.Record, next)
+	ops := append(make([]kv.Op, 0, 2+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
+	if old.Sealed {
+		// Every copy of a sealed cart must stay the same, so its cancellation is a row of its own. That row is never deleted, so
+		// the units are freed once. The check fails if a failover has dropped the seal, and perhaps the order with it.
+		ops = []kv.Op{
+			{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)},
+			{Kind: kv.Put, Key: u.shard.canceledKey(u.id), If: kv.Condition{Test: kv.IfAbsent}},
+		}
+	}
 	if old.State == 0 {
-		afterHorizon := kv.Guard{HasMax: true, Max: int64(u.id.Born) - 1}
-		ops = append(ops, kv.Op{Kind: kv.Add, Key: u.shard.key(rowHorizon), Guard: afterHorizon})
+		afterHorizon := kv.Condition{Test: kv.IfBelow, Version: u.id.Born}
+		ops = append(ops, kv.Op{Kind: kv.Check, Key: u.shard.key(rowHorizon), If: afterHorizon})
 	}
 	if old.State == Held {
 		ops = append(ops, kv.Op{Kind: kv.Delete, Key: u.shard.dueKey(u.id, old.Expires)})
@@ -109,28 +127,31 @@ func (u *update) write(old storedCart, next Record) error {
 		ops = append(ops, kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
 	}
 	firstLine := len(ops)
-	lines := difference(old.Record, next)
 	for _, line := range lines {
 		ops = append(ops, take(u.shard.itemKey(line.Item, rowFree), line.Quantity))
 	}
 
 	sent := u.Now()
-	result, err := u.execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: u.waitRemote})
+	result, err := u.needingStandby(u.waitRemote).execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: u.waitRemote})
 	if u.doubt.note(err); err != nil {
 		return err
 	}
+	credits := u.credits
 	u.credits = nil
 	switch {
 	case result.Code == kv.OK:
-		u.afterTaking(lines, result.Items[firstLine:])
+		if next.State == Held {
+			u.inventory.holds.remember(u.id, value)
+		}
+		u.afterTaking(lines, result.Items[firstLine:], credits)
 		return nil
 	case result.FailedOp == 0:
 		found, err := decodeCart(result.Items[0])
 		if err != nil {
 			return err
 		}
-		if u.old = &found; !found.row.Found {
-			u.old = nil // It may have been archived.
+		if u.old = &found; !found.row.Found || found.Sealed {
+			u.old = nil // It may have been archived, or canceled since it was sealed.
 		}
 		return errChanged
 	case result.FailedOp < firstLine:
@@ -147,20 +168,24 @@ func (u *update) fetchShort(needs []Line, sent time.Duration) (err error) {
 			return err
 		}
 	}
+	u.fetched = true
 	u.demand.set(needs)
 	if u.credits, err = u.fetch(u.shard, needs); err != nil {
 		return err
 	}
-	return errChanged
+	return errRefilled
 }
 
-// afterTaking is given the lines that a write took, and what each left in the shard.
-func (u *update) afterTaking(lines []Line, left []kv.Item) {
+// afterTaking is given the lines that a write took, what each left in the shard, and the credits that it received.
+func (u *update) afterTaking(lines []Line, left []kv.Item, credits []credit) {
 	for i, line := range lines {
 		if line.Quantity < 0 {
 			u.inventory.shortages.forget(line.Item)
 		} else if free, err := numberIn(left[i]); err == nil {
-			u.topUpIfLow(u.shard, line.Item, free+line.Quantity, free)
+			homeIsLow := slices.ContainsFunc(credits, func(cr credit) bool {
+				return u.topUpTarget(cr.total.left) == 0 && bytes.Equal(cr.free, u.shard.itemKey(line.Item, rowFree))
+			})
+			u.refillIfLow(u.shard, line.Item, free+line.Quantity, free, homeIsLow)
 		}
 	}
 }

@@ -69,7 +69,7 @@ func TestParseFillsInDefaults(t *testing.T) {
 func TestErrorsNameTheLineAndField(t *testing.T) {
 	file := "files:\n- source: /a\n  sha256: " + sum + "\n"
 	for text, want := range map[string]string{
-		"cuont: 3":                        "line 3: cuont: unknown field; the fields here are name, kind, count, command,",
+		"cuont: 3":                        "line 3: cuont: unknown field; the fields here are name, kind, count, image, image_login, command,",
 		"ports: a\nhealth:\n  path: /":    "line 5: health.path: unknown field",
 		"tables:":                         "line 3: tables: it is empty",
 		"tables: {read: a b}":             "line 3: tables.read: it lists the names",

@@ -54,9 +54,13 @@ type Spec struct {
 // A Template is the part of a Spec that a node needs to run one task. A change
 // to it takes a rolling update.
 type Template struct {
+	Image      string `json:"image,omitempty"`       // The fleet adds its digest when it accepts the job.
+	ImageLogin string `json:"image_login,omitempty"` // The name of a secret.
+
 	Command Command           `json:"command"`
 	Env     map[string]string `json:"env,omitempty"`
 	Files   []File            `json:"files,omitempty"`
+	Secrets []Secret          `json:"secrets,omitempty"`
 
 	// Each is both set aside and a limit. If it is zero, see Needs.
 	CPU    CPU   `json:"cpu,omitempty"`

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
 )
 
 // AllTables stands for every table in a TableAccess, including tables that are created later.
@@ -23,12 +25,20 @@ type TableAccess struct {
 
 // MayRead reports whether the table may be read.
 func (a TableAccess) MayRead(table string) bool {
-	return a.MayWrite(table) || slices.Contains(a.Read, table) || slices.Contains(a.Read, AllTables)
+	return a.MayWrite(table) || slices.Contains(a.Read, nameInRoles(table)) || slices.Contains(a.Read, AllTables)
 }
 
 // MayWrite reports whether the table may be written.
 func (a TableAccess) MayWrite(table string) bool {
-	return slices.Contains(a.Write, table) || slices.Contains(a.Write, AllTables)
+	return slices.Contains(a.Write, nameInRoles(table)) || slices.Contains(a.Write, AllTables)
+}
+
+// nameInRoles returns the name by which rights to a table are given. An inventory's name stands for all of its tables.
+func nameInRoles(table string) string {
+	if owner, _, ok := inventory.SplitTableName(table); ok {
+		return owner
+	}
+	return table
 }
 
 // Lacks returns the rights that wanted has and a does not, written as roles, such as "write:orders".
@@ -77,6 +87,9 @@ type Delegation struct {
 	// TokenHash identifies the submitter's token in the keyring. The tasks' tokens are accepted only while that token
 	// is. It is empty if the submitter used a credential that cannot be revoked, which exists only without TLS.
 	TokenHash string `json:"token_hash,omitempty"`
+
+	// Admin says that the submitter is one. It is set only for a job that uses secrets.
+	Admin bool `json:"admin,omitempty"`
 
 	// Tables is what the tasks may do. It never exceeds the submitter's own rights, or the Tables of the job's file.
 	Tables TableAccess `json:"tables,omitzero"`

@@ -150,6 +150,9 @@ type Fitness struct {
 	Capacity Resources `json:"capacity"`
 	Problem  string    `json:"problem,omitempty"` // Why it cannot start tasks now.
 
+	// NoImages says why it cannot run images. It is empty if it can.
+	NoImages string `json:"no_images,omitempty"`
+
 	// Exposure says what its tasks can reach that they should not. It is empty if the node keeps them apart.
 	Exposure string `json:"exposure,omitempty"`
 

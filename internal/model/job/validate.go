@@ -104,11 +104,13 @@ func (s Spec) Validate() error {
 
 func (t Template) validate() error {
 	return cmp.Or(
-		require(len(t.Command) > 0 && t.Command[0] != "", "command", "a job needs one"),
+		require(len(t.Command) > 0 && t.Command[0] != "" || len(t.Command) == 0 && t.Image != "", "command", "a job needs one"),
+		require(t.ImageLogin == "" || t.Image != "" && jobName.MatchString(t.ImageLogin), "image_login", "it is the name of a secret, and goes with an image"),
 		require(!strings.Contains(strings.Join(t.Command, ""), "\x00"), "command", "it cannot hold a NUL"),
 		requireUTF8("command", t.Command...),
 		t.validateEnv(),
 		t.validateFiles(),
+		t.validateSecrets(),
 		require(t.CPU == 0 || t.CPU >= Core/100, "cpu", "it is at least 0.01, not %v", t.CPU),
 		require(t.Memory == 0 || t.Memory >= 4<<20, "memory", "it is at least 4MiB, not %d bytes", t.Memory),
 		t.validatePorts(),
@@ -133,10 +135,7 @@ func (t Template) validateFiles() error {
 	for i := 0; i < len(t.Files) && err == nil; i++ {
 		f, field := t.Files[i], fmt.Sprintf("files[%d].", i)
 		to := f.Destination()
-		clashes := func(other File) bool {
-			taken := other.Destination()
-			return strings.HasPrefix(to+"/", taken+"/") || strings.HasPrefix(taken, to+"/")
-		}
+		clashes := func(other File) bool { return overlap(other.Destination(), to) }
 		err = cmp.Or(
 			require(f.IsURL() || path.IsAbs(f.Source), field+"source", "it is an http or https URL, or a full path; %q is neither", f.Source),
 			requireUTF8(field+"source", f.Source),

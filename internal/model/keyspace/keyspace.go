@@ -80,3 +80,12 @@ func (b Bounds) Middle() Position { return b.First + (b.Last-b.First)/2 + 1 }
 func (b Bounds) String() string {
 	return fmt.Sprintf("table %d [%016x, %016x]", b.Table, uint64(b.First), uint64(b.Last))
 }
+
+// Slice returns the i-th of n nearly equal slices. The bounds must hold more than n positions.
+func (b Bounds) Slice(i, n int) Bounds {
+	step := (b.Last - b.First) / Position(n)
+	if b.First += Position(i) * step; i < n-1 {
+		b.Last = b.First + step - 1
+	}
+	return b
+}

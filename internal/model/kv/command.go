@@ -25,6 +25,9 @@ const (
 	MaxScanLimit   = 1000
 	MaxTTL         = 100 * 365 * 24 * time.Hour
 
+	// MaxStoredKeySize allows for what a node adds to the key of a shared table. See package sharedtable.
+	MaxStoredKeySize = MaxKeySize + 80
+
 	// MaxWriteSize bounds all that one command stores: the rows that it writes, the old rows that a running backup
 	// still needs, and the answer in its dedup record. Only the range's leader can tell that size, because an Expire
 	// writes the whole value again and a Delete may have to keep it. The limit lets the largest request replace rows
@@ -77,12 +80,14 @@ const (
 	IfValue
 	IfAbsentSince // It has been missing ever since a Watch gave Version. It may fail though that is so.
 	IfLossEpoch   // It holds the decimal number of its span's loss epoch; a missing key is 0. See fleet.Span.LossEpoch.
+	IfOnlyCopy    // Its range is copied to no other cell, so every future standby will begin with this write.
+	IfBelow       // It holds a decimal number that is less than Version; a missing key is 0.
 )
 
 // A Condition must hold for the whole command to take effect.
 type Condition struct {
 	Test    Test
-	Version Version // For IfVersion and IfAbsentSince.
+	Version Version // For IfVersion, IfAbsentSince and IfBelow.
 	Value   []byte  // For IfValue.
 }
 
@@ -101,9 +106,10 @@ func (g Guard) Allows(n int64) bool {
 // An Op is one step of a command. It sees the writes of the steps before it.
 type Op struct {
 	Kind  OpKind
+	Feed  bool // Scan: read the change feed, from the place in After. See package changefeed.
 	Key   []byte
 	If    Condition
-	Value []byte        // Put.
+	Value []byte        // Put. For a Scan, see Segment.
 	TTL   time.Duration // Put, Add and Expire. Zero is no change for Add, and otherwise forever.
 	Until Timestamp     // In place of TTL.
 	By    int64         // Add.
@@ -136,6 +142,13 @@ type Command struct {
 
 	Timeout time.Duration // How much longer the sender will wait; after that it is not begun. Zero for no limit.
 	Batch   bool          // It is batch work, which gives way to all else.
+
+	// OfInventory marks a write of the inventory protocol. A node refuses a client's other writes to an inventory's tables.
+	OfInventory bool
+
+	// SharedTable is not sent. A node sets it to the table's name if Table is a group of shared tables.
+	SharedTable string
+	PurgesKnown uint32 // With SharedTable: how many of its group's the node knows of. See sharedtable.Purge.
 }
 
 // Internal returns a Control or Call command, which names a position outright.
@@ -153,6 +166,10 @@ func (c *Command) IsInternal() bool {
 func (c *Command) Position() keyspace.Position {
 	if c.IsInternal() {
 		return keyspace.Position(codec.NewReader(c.Ops[0].Key).Word())
+	}
+	if op := &c.Ops[0]; op.Kind == Scan && len(op.Value) > 0 {
+		segment, _ := ParseSegment(op.Value)
+		return segment.First
 	}
 	return keyspace.PositionOf(c.Ops[0].Key)
 }
@@ -178,13 +195,18 @@ func (c *Command) Size() (n int) {
 
 // Validate finds whatever is wrong with a command that can be seen without
 // reading a key. The error is fit to show a user.
-func (c *Command) Validate() error {
+func (c *Command) Validate() error { return c.validate(MaxKeySize) }
+
+// ValidateStored is Validate for a command from a node, which may have the stored keys of a shared table.
+func (c *Command) ValidateStored() error { return c.validate(MaxStoredKeySize) }
+
+func (c *Command) validate(maxKeySize int) error {
 	if len(c.Ops) == 0 || len(c.Ops) > MaxOps {
 		return fmt.Errorf("a request takes 1 to %d operations, not %d", MaxOps, len(c.Ops))
 	}
 	for i := range c.Ops {
 		op := &c.Ops[i]
-		if err := op.validate(); err != nil {
+		if err := op.validate(maxKeySize); err != nil {
 			return err
 		}
 		if op.Kind == Scan && len(c.Ops) > 1 {
@@ -197,23 +219,28 @@ func (c *Command) Validate() error {
 	if c.Remote && c.Writes() {
 		return errors.New("a standby takes no writes")
 	}
+	if c.Remote && c.Ops[0].Feed {
+		return errors.New("only a home serves the change feed")
+	}
 	if c.MaxLag < 0 || c.Seen > MaxTimestamp {
 		return errors.New("the lag limit or the clock is out of range")
 	}
-	if size := c.Size(); size > MaxCommandSize {
+	if size := c.Size(); size > MaxCommandSize+len(c.Ops)*(maxKeySize-MaxKeySize) {
 		return fmt.Errorf("the request holds %d bytes; the limit is %d", size, MaxCommandSize)
 	}
 	return nil
 }
 
-func (op *Op) validate() error {
+func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfLossEpoch:
+	case !op.Kind.isForUsers() || op.If.Test > IfBelow:
 		return errors.New("unknown operation or condition")
-	case len(op.Key) == 0:
+	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")
-	case max(len(op.Key), len(op.After)) > MaxKeySize:
-		return fmt.Errorf("the key has %d bytes; the limit is %d", max(len(op.Key), len(op.After)), MaxKeySize)
+	case max(len(op.Key), len(op.After)) > maxKeySize:
+		return fmt.Errorf("the key has %d bytes; the limit is %d", max(len(op.Key), len(op.After)), maxKeySize)
+	case op.Feed && op.Kind != Scan:
+		return errors.New("only a scan reads the change feed")
 	case len(op.Value) > MaxValueSize:
 		return fmt.Errorf("the value has %d bytes; the limit is %d", len(op.Value), MaxValueSize)
 	case op.TTL < 0 || op.TTL > MaxTTL:
@@ -228,19 +255,6 @@ func (op *Op) validate() error {
 		return fmt.Errorf("min %d is above max %d", op.Guard.Min, op.Guard.Max)
 	case op.Kind == Scan:
 		return op.validateScan()
-	}
-	return nil
-}
-
-func (op *Op) validateScan() error {
-	if _, ok := keyspace.BracedTag(op.Key); !ok {
-		return fmt.Errorf("a scan stays within one tag, so its prefix must hold a whole {tag}; %q does not", op.Key)
-	}
-	if op.Limit < 1 || op.Limit > MaxScanLimit {
-		return fmt.Errorf("a scan returns 1 to %d keys a page, not %d", MaxScanLimit, op.Limit)
-	}
-	if op.If.Test != Always {
-		return errors.New("a scan takes no condition")
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ const (
 	commandVouched
 	commandHasTimeout
 	commandBatch
+	commandOfInventory
 	commandFlags = 1<<iota - 1
 )
 
@@ -30,7 +31,7 @@ func AppendCommand(b []byte, c *Command) []byte { return AppendOps(AppendCommand
 func AppendCommandHead(b []byte, c *Command) []byte {
 	b = codec.AppendUint(b, codec.Flag(!c.ID.IsZero(), commandHasID)|codec.Flag(c.Seen != 0, commandHasSeen)|
 		codec.Flag(c.WaitRemote, commandWaitRemote)|codec.Flag(c.Remote, commandRemote)|codec.Flag(c.Vouched, commandVouched)|
-		codec.Flag(c.Timeout != 0, commandHasTimeout)|codec.Flag(c.Batch, commandBatch))
+		codec.Flag(c.Timeout != 0, commandHasTimeout)|codec.Flag(c.Batch, commandBatch)|codec.Flag(c.OfInventory, commandOfInventory))
 	b = codec.AppendUint(b, c.Table)
 	if !c.ID.IsZero() {
 		b = AppendRequestID(b, c.ID)
@@ -57,7 +58,7 @@ func ReadCommandInto(r *codec.Reader, spare []Op) Command {
 	c := Command{
 		Table:      keyspace.TableID(r.UintUpTo(math.MaxUint32)),
 		WaitRemote: flags&commandWaitRemote != 0, Remote: flags&commandRemote != 0, Vouched: flags&commandVouched != 0,
-		Batch: flags&commandBatch != 0,
+		Batch: flags&commandBatch != 0, OfInventory: flags&commandOfInventory != 0,
 	}
 	if flags&commandHasID != 0 {
 		c.ID = ReadRequestID(r)
@@ -104,6 +105,7 @@ const (
 	opHasPage
 	opHasUntil
 	opCanonical
+	opFeed
 	opFlags = 1<<iota - 1
 )
 
@@ -120,7 +122,7 @@ func appendOp(b []byte, op *Op) []byte {
 	flags := codec.Flag(len(op.Value) > 0, opHasValue) | codec.Flag(op.By != 0, opHasBy) |
 		codec.Flag(op.Guard.HasMin, opHasMin) | codec.Flag(op.If.Test != Always, opHasCondition) |
 		codec.Flag(op.TTL != 0, opHasTTL) | codec.Flag(op.Guard.HasMax, opHasMax) | codec.Flag(op.Kind == Scan, opHasPage) |
-		codec.Flag(op.Until != 0, opHasUntil) | codec.Flag(op.Guard.Canonical, opCanonical)
+		codec.Flag(op.Until != 0, opHasUntil) | codec.Flag(op.Guard.Canonical, opCanonical) | codec.Flag(op.Feed, opFeed)
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, flags), op.Kind), op.Key)
 	if flags&opHasValue != 0 {
 		b = codec.AppendBytes(b, op.Value)
@@ -177,6 +179,7 @@ func readOp(r *codec.Reader, op *Op) {
 		op.Until = Timestamp(r.Int())
 	}
 	op.Guard.Canonical = flags&opCanonical != 0
+	op.Feed = flags&opFeed != 0
 }
 
 const (
@@ -237,7 +240,10 @@ func AppendResult(b []byte, res *Result) []byte {
 }
 
 // ReadResult decodes a result.
-func ReadResult(r *codec.Reader) Result {
+func ReadResult(r *codec.Reader) Result { return ReadResultInto(r, nil) }
+
+// ReadResultInto is ReadResult, but puts the items at the start of spare if they fit.
+func ReadResultInto(r *codec.Reader, spare []Item) Result {
 	flags := r.UintUpTo(resultFlags)
 	res := Result{
 		Code:      Code(r.UintUpTo(uint64(codeCount - 1))),
@@ -274,8 +280,11 @@ func ReadResult(r *codec.Reader) Result {
 	if flags&resultHasReopenings != 0 {
 		res.Reopenings = uint32(r.UintUpTo(math.MaxUint32))
 	}
-	if n := r.UintUpTo(MaxScanLimit); n > 0 {
+	if n := int(r.UintUpTo(MaxScanLimit + 1)); n > len(spare) { // See Segment for the last.
 		res.Items = make([]Item, n)
+	} else if n > 0 {
+		res.Items = spare[:n:n]
+		clear(res.Items)
 	}
 	for i := range res.Items {
 		readItem(r, &res.Items[i])

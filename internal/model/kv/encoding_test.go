@@ -67,7 +67,7 @@ func TestUnknownFlagsAndCodesAreRejected(t *testing.T) {
 		input []byte
 		read  func(*codec.Reader)
 	}{
-		"command flag": {[]byte{commandFlags + 1, 1, 0}, func(r *codec.Reader) { ReadCommand(r) }},
+		"command flag": {append(codec.AppendUint(nil, commandFlags+1), 1, 0), func(r *codec.Reader) { ReadCommand(r) }},
 		"op flag":      {append(codec.AppendUint([]byte{0, 1, 1}, opFlags+1), 1, 0), func(r *codec.Reader) { ReadCommand(r) }},
 		"result flag":  {append(codec.AppendUint(nil, resultFlags+1), 0, 0), func(r *codec.Reader) { ReadResult(r) }},
 		"item flag":    {[]byte{0, 0, 1, itemFlags + 1}, func(r *codec.Reader) { ReadResult(r) }},

@@ -31,16 +31,16 @@ func must(t *testing.T, err error) {
 // smallBackup has one table, in two files of two blocks.
 func smallBackup(t *testing.T, table adminapi.TableSpec) (dir string, m *Manifest) {
 	dir, m = t.TempDir(), &Manifest{ID: "ours", Cut: 1, Tables: []adminapi.TableSpec{table}}
-	must(t, makeFolder(dir))
+	must(t, Folder(dir).claim(t.Context()))
 	for i, f := range []File{{Last: 7}, {First: 8, Last: math.MaxUint64}} {
 		f.Name, f.Table = fileName(i), table.Name
-		must(t, f.write(dir, func(add func([]byte, int) error) error {
+		must(t, Folder(dir).write(&f, func(add func([]byte, int) error) error {
 			must(t, add(eval.AppendBackedUp(nil, eval.Keyed{Key: fmt.Append(nil, "a", i)}), 1))
 			return add(eval.AppendBackedUp(nil, eval.Keyed{Key: fmt.Append(nil, "b", i), Row: eval.Row{Value: []byte("v")}}), 1)
 		}))
 		m.Files = append(m.Files, f)
 	}
-	must(t, m.save(dir))
+	must(t, m.save(t.Context(), Folder(dir)))
 	return dir, m
 }
 
@@ -59,17 +59,17 @@ func TestAnyDamageIsFound(t *testing.T) {
 		}
 		for _, contents := range spoilt {
 			must(t, os.WriteFile(path, contents, 0o600))
-			if _, err := Verify(t.Context(), dir, quiet); !hasCode(err, CodeDamaged) {
+			if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeDamaged) {
 				t.Fatalf("%s as %q: got %v", name, contents, err)
 			}
 		}
 		must(t, os.Remove(path))
-		if _, err := Verify(t.Context(), dir, quiet); !hasCode(err, CodeIncomplete) {
+		if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeIncomplete) {
 			t.Errorf("without %s: got %v", name, err)
 		}
 		must(t, os.WriteFile(path, whole, 0o600))
 	}
-	_, err := Verify(t.Context(), dir, quiet)
+	_, err := Verify(t.Context(), Folder(dir), quiet)
 	must(t, err)
 }
 
@@ -83,8 +83,8 @@ func TestAManifestMustCoverItsTablesAndStayInItsFolder(t *testing.T) {
 	} {
 		dir, m := smallBackup(t, adminapi.TableSpec{Name: "t"})
 		spoil(m)
-		must(t, m.save(dir))
-		if _, err := Verify(t.Context(), dir, quiet); !hasCode(err, CodeDamaged) {
+		must(t, m.save(t.Context(), Folder(dir)))
+		if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeDamaged) {
 			t.Errorf("%s: got %v", why, err)
 		}
 	}
@@ -92,8 +92,8 @@ func TestAManifestMustCoverItsTablesAndStayInItsFolder(t *testing.T) {
 
 func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 2, "sha256": ["anything"]}`), 0o600))
-	if _, err := Verify(t.Context(), dir, quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 2") {
+	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 3, "sha256": ["anything"]}`), 0o600))
+	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -132,7 +132,7 @@ func TestAPolicyIsFittedToTheFleet(t *testing.T) {
 	} {
 		o, notices := quiet, 0
 		o.Notice = func(string) { notices++ }
-		r, err := Plan(t.Context(), c.fleet, dir, o)
+		r, err := Plan(t.Context(), c.fleet, Folder(dir), o)
 		if c.code != "" && !hasCode(err, c.code) || c.code == "" && (err != nil || fmt.Sprint(r.Creates) != fmt.Sprint(c.creates) || notices != c.notices) {
 			t.Errorf("%s: got %v, %d notices and %+v", name, err, notices, r)
 		}

@@ -1,36 +1,33 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 const readsAtOnce = 4 // In one cell.
 
-// Create backs up every table into a folder that is new or empty. If it fails, it
-// leaves the folder empty.
-func Create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, error) {
-	if err := makeFolder(dir); err != nil {
+// Create backs up every table into a store that is new or empty. If it fails, it leaves the store empty.
+func Create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, error) {
+	if err := store.claim(ctx); err != nil {
 		return nil, err
 	}
-	m, err := create(ctx, f, dir, o)
+	m, err := create(ctx, f, store, o)
 	if err == nil {
-		err = m.save(dir)
+		err = m.save(ctx, store)
 	}
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, manifestFile)), os.RemoveAll(filepath.Join(dir, rowsFolder)))
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		return nil, errors.Join(err, store.clear(ctx))
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -40,7 +37,7 @@ func Create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 	return m, nil
 }
 
-func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, error) {
+func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, error) {
 	c := &cut{fleet: f, backup: rand.Uint64()}
 	m := &Manifest{ID: fmt.Sprintf("%016x", c.backup)}
 	layout, err := call(ctx, f, MethodLayout, nil)
@@ -64,7 +61,22 @@ func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 			r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
 			m.Files, err = r.readAll(ctx)
 		}
+<<<<<<< HEAD
 		if !errors.Is(err, errNewTable) && !hasCode(err, CodeCutLost) {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		m.Cut, m.Tables = c.at, layout.Tables
+		r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
+		m.Files, err = r.readAll(ctx)
+		if !errors.Is(err, errNewTable) {
+=======
+		r := reader{
+			cut: c, storedTables: len(storedTables(layout.Tables)),
+			pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts)),
+		}
+		m.Files, err = r.readAll(ctx, store)
+		if !errors.Is(err, errNewTable) {
+			m.Cut, m.Tables = c.at, c.tables
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			return m, err
 		}
 		later, failure := call(ctx, f, MethodLayout, nil)
@@ -94,11 +106,11 @@ var errWritesLost = adminapi.Errorf(adminapi.Refused, CodeCutLost, "a span has b
 // A reader copies the rows of a cut into files, one for each part.
 type reader struct {
 	*cut
-	dir    string
-	tables int
-	pacer  *pacer
-	meter  *meter
-	done   []atomic.Bool // For each part.
+	storedTables int
+	pacer        *pacer
+	meter        *meter
+	done         []atomic.Bool            // For each part.
+	left         map[string]*atomic.Int32 // The parts of each cell that are not done.
 }
 
 func (r *reader) unread() (parts []Part) {
@@ -110,7 +122,7 @@ func (r *reader) unread() (parts []Part) {
 	return parts
 }
 
-func (r *reader) readAll(ctx context.Context) ([]File, error) {
+func (r *reader) readAll(ctx context.Context, store Store) ([]File, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var keeper sync.WaitGroup
 	keeper.Go(func() { stop(r.keep(ctx, r.unread)) })
@@ -121,40 +133,29 @@ func (r *reader) readAll(ctx context.Context) ([]File, error) {
 		return nil, err
 	}
 	files := make([]File, len(r.parts))
-	err := inEachCell(ctx, r.parts, readsAtOnce, func(ctx context.Context, i int) error {
-		p := r.parts[i]
-		defer r.done[i].Store(true)
+	r.left = map[string]*atomic.Int32{}
+	for i, p := range r.parts {
+		r.left[p.Cell] = cmp.Or(r.left[p.Cell], new(atomic.Int32))
+		r.left[p.Cell].Add(1)
 		files[i] = File{Name: fileName(i), Table: p.Table, Cell: p.Cell, First: p.Bounds.First, Last: p.Bounds.Last}
-		return files[i].write(r.dir, func(add func([]byte, int) error) error { return r.readPart(ctx, p, add) })
-	})
-	if err == nil {
-		r.meter.finish()
 	}
-	return files, err
+	if err := store.fill(ctx, r, files); err != nil {
+		return nil, err
+	}
+	r.meter.finish()
+	return files, nil
 }
 
-func (r *reader) readPart(ctx context.Context, p Part, add func(rows []byte, n int) error) error {
-	s := eval.Step{Verb: eval.Read, Backup: r.backup, At: r.at}
-	for {
-		s.Now = kv.TimestampOf(time.Now())
-		reply, err := insist(ctx, r.fleet, p, s)
-		if err == nil {
-			err = refusal(p, reply.Verdict)
-		}
-		if err == nil {
-			err = add(reply.Data, reply.Rows)
-		}
-		if err != nil {
-			return err
-		}
-		next := eval.Place{Position: reply.Last + 1}
-		if reply.Next != nil {
-			next = *reply.Next
-		}
-		r.meter.add(float64(next.Position-p.Bounds.First)/math.MaxUint64/float64(r.tables), reply.Rows, len(reply.Data))
-		if err := sleep(ctx, r.pacer.charge(time.Now(), p.Cell, len(reply.Data), reply.Crowded)); err != nil || reply.Next == nil && reply.Last >= p.Bounds.Last {
-			return err
-		}
-		p.Bounds.First, s.Key = next.Position, next.Key
-	}
+// eachPart passes read a cursor at the start of each part, for so many of one cell's parts at a time.
+func (r *reader) eachPart(ctx context.Context, atOnce int, read func(ctx context.Context, i int, c *Cursor) error) error {
+	return inEachCell(ctx, r.parts, atOnce, func(ctx context.Context, i int) error {
+		defer r.done[i].Store(true)
+		defer r.left[r.parts[i].Cell].Add(-1)
+		return read(ctx, i, &Cursor{Backup: r.backup, At: r.at, Part: r.parts[i]})
+	})
+}
+
+// count adds to the progress what was read since a cursor's part was as given.
+func (r *reader) count(was Part, now *Cursor, rows, bytes int) {
+	r.meter.add(float64(now.Part.Bounds.First-was.Bounds.First)/math.MaxUint64/float64(r.storedTables), rows, bytes)
 }

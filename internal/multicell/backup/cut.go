@@ -24,6 +24,7 @@ const (
 // A cut is one backup's hold on the ranges of some parts.
 type cut struct {
 	fleet  Fleet
+	tables []adminapi.TableSpec
 	parts  []Part
 	backup uint64
 	at     kv.Timestamp
@@ -60,7 +61,8 @@ func (c *cut) mark(ctx context.Context, parts []Part, atLeast kv.Timestamp) erro
 var errNewTable = errors.New("a table was created while the cut was being taken")
 
 // checkTables waits until every range has passed the cut, and then fails if the fleet has a table that the cut lacks.
-// Such a table may hold writes from before the cut. One that is created later cannot.
+// Such a table may hold writes from before the cut. One that is created later cannot. A new table in a
+// group that the cut has is simply added to c.tables.
 func (c *cut) checkTables(ctx context.Context) error {
 	await := eval.Step{Verb: eval.Await, Backup: c.backup, At: c.at}
 	err := c.visit(ctx, c.parts, await, func(i int, r eval.Report) error { return refusal(c.parts[i], r.Verdict) })
@@ -72,10 +74,11 @@ func (c *cut) checkTables(ctx context.Context) error {
 		return err
 	}
 	for _, table := range layout.Tables {
-		if !slices.ContainsFunc(c.parts, func(p Part) bool { return p.Table == table.Name }) {
+		if !slices.ContainsFunc(c.parts, func(p Part) bool { return p.Table == table.StoredIn() }) {
 			return errNewTable
 		}
 	}
+	c.tables = layout.withShardCells()
 	return nil
 }
 

@@ -95,7 +95,7 @@ func (f *failingFleet) Call(_ context.Context, method string, request, reply any
 }
 
 func restoreInto(t *testing.T, f Fleet, dir string) error {
-	r, err := Plan(t.Context(), f, dir, quiet)
+	r, err := Plan(t.Context(), f, Folder(dir), quiet)
 	must(t, err)
 	return r.Run(t.Context())
 }
@@ -159,16 +159,16 @@ func TestARestoreLoadsAgainWhatAHomeThatWentBackHasLost(t *testing.T) {
 // An earlier try has left all keys but one. The home then goes back to that state, and so keeps a part of one step's rows.
 func TestARepeatedRestoreLoadsAgainWhatItsHomeHasLost(t *testing.T) {
 	dir, m := t.TempDir(), &Manifest{ID: "ours", Cut: 1, Tables: []adminapi.TableSpec{{Name: "t"}}}
-	must(t, makeFolder(dir))
+	must(t, Folder(dir).claim(t.Context()))
 	keys := []string{"a", "b", "c"}
 	var oneBlock []byte
 	for _, key := range keys {
 		oneBlock = eval.AppendBackedUp(oneBlock, eval.Keyed{Key: []byte(key)})
 	}
 	file := File{Name: fileName(0), Table: "t", Last: math.MaxUint64}
-	must(t, file.write(dir, func(add func([]byte, int) error) error { return add(oneBlock, len(keys)) }))
+	must(t, Folder(dir).write(&file, func(add func([]byte, int) error) error { return add(oneBlock, len(keys)) }))
 	m.Files = []File{file}
-	must(t, m.save(dir))
+	must(t, m.save(t.Context(), Folder(dir)))
 	bubble.Test(t, func(t *testing.T) {
 		for _, lostKey := range keys {
 			earlier := map[string]bool{"a": true, "b": true, "c": true}
@@ -264,7 +264,7 @@ func (f *busyFleet) Call(ctx context.Context, method string, request, reply any)
 func TestABackupAndARestoreWaitForANodeThatIsOverloaded(t *testing.T) {
 	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
 	bubble.Test(t, func(t *testing.T) {
-		_, err := Create(t.Context(), &busyFleet{Fleet: &growingFleet{tables: []string{"old"}}}, t.TempDir(), quiet)
+		_, err := Create(t.Context(), &busyFleet{Fleet: &growingFleet{tables: []string{"old"}}}, Folder(t.TempDir()), quiet)
 		must(t, err)
 		f := newFailingFleet()
 		f.before = func(string, eval.Verb) { f.catchUp() }
@@ -320,9 +320,9 @@ func TestABackupHasEveryTableFromBeforeItsCut(t *testing.T) {
 	for growsAt, want := range map[eval.Verb]int{eval.Look: 2, eval.Mark: 2, eval.Await: 2, eval.Read: 1} {
 		bubble.Test(t, func(t *testing.T) {
 			dir := t.TempDir()
-			_, err := Create(t.Context(), &growingFleet{tables: []string{"old"}, growsAt: growsAt, early: 3}, dir, quiet)
+			_, err := Create(t.Context(), &growingFleet{tables: []string{"old"}, growsAt: growsAt, early: 3}, Folder(dir), quiet)
 			must(t, err)
-			m, err := Verify(t.Context(), dir, quiet)
+			m, err := Verify(t.Context(), Folder(dir), quiet)
 			must(t, err)
 			if len(m.Tables) != want {
 				t.Errorf("with a table that is created during %s, the backup has %v", growsAt, m.Tables)
@@ -334,7 +334,7 @@ func TestABackupHasEveryTableFromBeforeItsCut(t *testing.T) {
 func TestOnlyAWholeBackupIsReportedAsCreated(t *testing.T) {
 	for _, fails := range []bool{false, true} {
 		f := &growingFleet{tables: []string{"old"}, losesCut: fails}
-		_, err := Create(t.Context(), f, t.TempDir(), quiet)
+		_, err := Create(t.Context(), f, Folder(t.TempDir()), quiet)
 		if reported := slices.Contains(f.calls, MethodEnd.Name); (err != nil) != fails || reported == fails {
 			t.Errorf("the backup gave %v, and made the calls %q", err, f.calls)
 		}
@@ -358,11 +358,11 @@ func TestARestoreFindsAKeyThatComesAfterManyDeletedOnes(t *testing.T) {
 	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
 	f := gappyFleet{newFailingFleet()}
 	f.before = func(string, eval.Verb) {}
-	if _, err := Plan(t.Context(), f, dir, quiet); err != nil {
+	if _, err := Plan(t.Context(), f, Folder(dir), quiet); err != nil {
 		t.Errorf("a table that has only deleted keys was refused: %v", err)
 	}
 	f.home["live"] = true
-	if _, err := Plan(t.Context(), f, dir, quiet); !hasCode(err, CodeNotEmpty) {
+	if _, err := Plan(t.Context(), f, Folder(dir), quiet); !hasCode(err, CodeNotEmpty) {
 		t.Errorf("a restore into a table that has a key got %v", err)
 	}
 }

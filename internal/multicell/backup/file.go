@@ -4,14 +4,14 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"encoding"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"runtime"
 
 	"github.com/golang/snappy"
@@ -49,28 +49,43 @@ const (
 
 func fileName(i int) string { return fmt.Sprintf("%s/%06d", rowsFolder, i) }
 
-// write creates the file from the pages that fill adds, and notes what it holds.
-func (f *File) write(dir string, fill func(add func(rows []byte, n int) error) error) error {
-	file, err := os.OpenFile(filepath.Join(dir, f.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+// A Tally sums up the blocks of a file so far. It can pass between machines that each write some.
+type Tally struct {
+	Rows int64  `json:"rows"`
+	Size int64  `json:"size"`
+	Hash []byte `json:"hash,omitempty"` // The state of the SHA-256.
+}
+
+func (t *Tally) hash() (hash.Hash, error) {
+	sum := sha256.New()
+	if t.Hash == nil {
+		return sum, nil
+	}
+	return sum, sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(t.Hash)
+}
+
+// write makes a block of a page that has n rows.
+func (t *Tally) write(to io.Writer, rows []byte, n int) error {
+	sum, err := t.hash()
+	if n == 0 || err != nil {
+		return err
+	}
+	body := snappy.Encode(nil, rows)
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(body))), codec.Checksum(0, body))
+	written, err := io.MultiWriter(to, sum).Write(append(header, body...))
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	sum := sha256.New()
-	err = fill(func(rows []byte, n int) error {
-		if n == 0 {
-			return nil
-		}
-		body := snappy.Encode(nil, rows)
-		header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(body))), codec.Checksum(0, body))
-		written, err := io.MultiWriter(file, sum).Write(append(header, body...))
-		f.Rows, f.Size = f.Rows+int64(n), f.Size+int64(written)
-		return err
-	})
-	if f.SHA256 = hex.EncodeToString(sum.Sum(nil)); err != nil {
-		return err
-	}
-	return file.Sync()
+	t.Rows, t.Size = t.Rows+int64(n), t.Size+int64(written)
+	t.Hash, err = sum.(encoding.BinaryMarshaler).MarshalBinary()
+	return err
+}
+
+// describe notes in a File what it holds.
+func (t *Tally) describe(f *File) error {
+	sum, err := t.hash()
+	f.Rows, f.Size, f.SHA256 = t.Rows, t.Size, hex.EncodeToString(sum.Sum(nil))
+	return err
 }
 
 // A block is a page of rows.
@@ -81,8 +96,8 @@ type block struct {
 }
 
 // read passes each block to take, and fails if the file is not as the manifest says.
-func (f *File) read(dir string, take func(block) error) error {
-	file, err := os.Open(filepath.Join(dir, f.Name))
+func (f *File) read(ctx context.Context, store Store, take func(block) error) error {
+	file, err := store.open(ctx, f.Name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s is missing", f.Name)
 	} else if err != nil {
@@ -96,6 +111,8 @@ func (f *File) read(dir string, take func(block) error) error {
 		b, err := readBlock(in)
 		if err == io.EOF {
 			break
+		} else if hasCode(err, CodeStorage) {
+			return err
 		} else if err != nil {
 			return damaged(f.Name, "at byte %d: %v", size, err)
 		}
@@ -137,15 +154,18 @@ func readBlock(in io.Reader) (b block, err error) {
 }
 
 // Verify reads all of a backup, and returns its manifest if it is whole. It needs no fleet.
-func Verify(ctx context.Context, dir string, o Options) (*Manifest, error) {
-	m, err := loadManifest(dir)
+func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
+	m, err := loadManifest(ctx, store)
+	if err == nil {
+		err = m.narrow(o)
+	}
 	if err != nil {
 		return nil, err
 	}
 	_, size := m.Totals()
 	meter := o.meter("verifying")
 	err = each(ctx, len(m.Files), min(runtime.GOMAXPROCS(0), 8), func(ctx context.Context, i int) error {
-		return m.Files[i].read(dir, func(b block) error {
+		return m.Files[i].read(ctx, store, func(b block) error {
 			meter.add(float64(b.size)/float64(size), len(b.rows), b.encoded)
 			return context.Cause(ctx)
 		})

@@ -1,11 +1,12 @@
-// Package backup copies a running fleet's tables into a folder, and back into any fleet.
+// Package backup copies a running fleet's tables into a folder or a bucket, and back into any fleet.
 //
 // A backup names a moment just ahead, the cut, and gives it to every range. From then
 // on each range keeps aside the rows that later writes replace (see eval.Cut), so they
 // can all be read as of that moment, slowly, and from whichever node leads. Nothing
 // is paused. docs/backup.md says what the cut promises and assumes.
 //
-// This package runs in the command line. It reaches ranges through any one node.
+// This package runs in the command line. It reaches ranges through any one node, except that
+// many nodes upload to a bucket.
 package backup
 
 import (
@@ -26,11 +27,24 @@ type Fleet = adminapi.Caller
 
 // The methods of the admin protocol that are for this package.
 var (
+<<<<<<< HEAD
 	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
 	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
 	MethodBeginRestore = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
 	MethodClaim        = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
 	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
+	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
+	MethodBeginRestore = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
+=======
+	MethodLayout         = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
+	MethodStep           = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
+	MethodBeginRestore   = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodEndRestore     = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
+	MethodAbandonRestore = adminapi.Declare[Named, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// These two only tell the event log. The second is called once the backup is whole.
 	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedAdmin).Internal().Begins("backup create")
@@ -40,6 +54,7 @@ var (
 // A Layout says where a fleet's keys are served.
 type Layout struct {
 	Alone     bool                 `json:"alone"` // It is a cell with no directory.
+	Cells     []string             `json:"cells"`
 	Regions   []string             `json:"regions"`
 	Tables    []adminapi.TableSpec `json:"tables"`
 	Parts     []Part               `json:"parts"`               // They cover each table, in order.
@@ -109,6 +124,7 @@ const (
 	CodeIncomplete    = "backup_incomplete"
 	CodeUnknownFormat = "unknown_format"
 	CodeFolderInUse   = "folder_not_empty"
+	CodeStorage       = "storage_failed"
 	CodeRunning       = "backup_running"
 	CodeCutLost       = "cut_lost"
 	CodeUnavailable   = "unavailable"

@@ -1,6 +1,11 @@
 package backup
 
-import "github.com/cellstone/cellstone/internal/storage/eval"
+import (
+	"context"
+
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
 
 // This file is for those who check a backup from outside, as the drills do.
 
@@ -11,14 +16,18 @@ const Patience = patience
 type Row = eval.Keyed
 
 // ReadRows passes each of a table's rows to take, and fails if a file is not as the manifest says.
-func (m *Manifest) ReadRows(dir, table string, take func(Row)) error {
+func (m *Manifest) ReadRows(ctx context.Context, store Store, table string, take func(Row)) error {
+	i := indexOf(m.Tables, table)
 	for _, f := range m.Files {
-		if f.Table != table {
+		if i < 0 || f.Table != m.Tables[i].StoredIn() {
 			continue
 		}
-		err := f.read(dir, func(b block) error {
+		err := f.read(ctx, store, func(b block) error {
 			for _, row := range b.rows {
-				take(row)
+				if name, key := sharedtable.Unwrap(f.Table, row.Key); name == table {
+					row.Key = key
+					take(row)
+				}
 			}
 			return nil
 		})

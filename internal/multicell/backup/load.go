@@ -39,8 +39,8 @@ type loading struct {
 
 	// samples has one row, without its value, from each log entry that has stored some. A range has lost either all the
 	// rows of an entry or none.
-	samples []eval.Keyed
-	lost    bool // A sample is gone.
+	samples map[string][]eval.Keyed // By the table that stores them.
+	lost    bool                    // A sample is gone.
 }
 
 // loadAll returns once every row is in its present home, and in that home's standby if it can have one.
@@ -52,6 +52,14 @@ type loading struct {
 // A home also loses rows if an operator trusts a disk that was behind, or puts disks back. That does not show in the
 // layout, so a sample of each file's rows is read back as well.
 func (r *Restore) loadAll(ctx context.Context) error {
+	layout, err := call(ctx, r.fleet, MethodLayout, nil)
+	if err != nil {
+		return err
+	}
+	r.layout = layout
+	if r.destinations, err = r.destinationsIn(layout); err != nil {
+		return err
+	}
 	var files []*loading
 	for _, f := range r.Manifest.Files {
 		files = append(files, &loading{File: f})
@@ -64,7 +72,12 @@ func (r *Restore) loadAll(ctx context.Context) error {
 			return err
 		}
 		err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
-			return r.findSamples(ctx, files[i])
+			for table := range files[i].samples {
+				if err := r.findSamples(ctx, files[i], table); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 		if err != nil {
 			return err
@@ -96,13 +109,15 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 	}
 	err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
 		f := files[i]
-		*f = loading{File: f.File}
-		return f.read(r.dir, func(b block) error {
-			err := r.load(ctx, f, b.rows, pacer)
-			if err == nil {
-				meter.add(float64(b.size)/float64(size), len(b.rows), b.encoded)
+		*f = loading{File: f.File, samples: map[string][]eval.Keyed{}}
+		return f.read(ctx, r.store, func(b block) error {
+			for table, rows := range r.destinations.sort(f.Table, b.rows) {
+				if err := r.load(ctx, f, table, rows, pacer); err != nil {
+					return err
+				}
 			}
-			return err
+			meter.add(float64(b.size)/float64(size), len(b.rows), b.encoded)
+			return nil
 		})
 	})
 	if err == nil {
@@ -112,7 +127,7 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 }
 
 // load offers rows to the range of the first, which takes as many as are its own.
-func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer *pacer) error {
+func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eval.Keyed, pacer *pacer) error {
 	for len(rows) > 0 {
 		var encoded []byte
 		for _, row := range rows {
@@ -121,7 +136,19 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 				break // It only asks for a fence.
 			}
 		}
+<<<<<<< HEAD
 		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, Fence: f.fence}, encoded)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
+		if err == nil {
+			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
+		}
+=======
+		p, reply, err := r.stepAt(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
+		if err == nil {
+			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
+		}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if err != nil {
 			return err
 		}
@@ -138,7 +165,7 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 		f.noteHome(p)
 		first := 0
 		for _, end := range append(reply.Breaks, reply.Rows) {
-			f.noteSample(rows[first:end])
+			f.noteSample(table, rows[first:end])
 			first = end
 		}
 		rows = rows[reply.Rows:]
@@ -165,7 +192,7 @@ func (f *loading) noteHome(p Part) {
 }
 
 // noteSample takes the rows of one log entry. It keeps the one that expires last, since an expired row shows nothing.
-func (f *loading) noteSample(rows []eval.Keyed) {
+func (f *loading) noteSample(table string, rows []eval.Keyed) {
 	if len(rows) == 0 {
 		return
 	}
@@ -173,17 +200,17 @@ func (f *loading) noteSample(rows []eval.Keyed) {
 		return cmp.Compare(cmp.Or(a.Expires, math.MaxInt64), cmp.Or(b.Expires, math.MaxInt64))
 	})
 	sample := eval.Keyed{Position: row.Position, Key: bytes.Clone(row.Key), Row: eval.Row{Expires: row.Expires}}
-	f.samples = append(f.samples, sample)
+	f.samples[table] = append(f.samples[table], sample)
 }
 
 // findSamples sets f.lost if the fleet lacks one of a file's samples.
-func (r *Restore) findSamples(ctx context.Context, f *loading) error {
-	for rest := f.samples; len(rest) > 0 && !f.lost; {
+func (r *Restore) findSamples(ctx context.Context, f *loading, table string) error {
+	for rest := f.samples[table]; len(rest) > 0 && !f.lost; {
 		var encoded []byte
 		for _, row := range rest[:min(len(rest), samplesAtOnce)] {
 			encoded = eval.AppendBackedUp(encoded, row)
 		}
-		_, reply, err := r.stepAt(ctx, f.Table, rest[0].Position, eval.Step{Verb: eval.Find}, encoded)
+		_, reply, err := r.stepAt(ctx, table, rest[0].Position, eval.Step{Verb: eval.Find}, encoded)
 		if err != nil {
 			return err
 		}

@@ -1,14 +1,14 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,7 +20,10 @@ import (
 )
 
 const (
-	format       = 1 // It stands for the whole folder.
+	// A format stands for the whole folder.
+	plainFormat      = 1
+	formatWithGroups = 2
+
 	manifestFile = "manifest.json"
 	rowsFolder   = "rows"
 )
@@ -51,6 +54,7 @@ type envelope struct {
 	Content json.RawMessage `json:"content"`
 }
 
+<<<<<<< HEAD
 // makeFolder claims a folder. Of two backups that try at once, one fails.
 func makeFolder(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -98,7 +102,28 @@ func emptyRows(dir string, files int) error {
 }
 
 func (m *Manifest) save(dir string) error {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// makeFolder claims a folder. Of two backups that try at once, one fails.
+func makeFolder(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
+		return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", dir).Advise("Give each backup a folder of its own.")
+	}
+	return os.Mkdir(filepath.Join(dir, rowsFolder), 0o700)
+}
+
+func (m *Manifest) save(dir string) error {
+=======
+func (m *Manifest) save(ctx context.Context, store Store) error {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	content, _ := json.MarshalIndent(m, "", "  ") // It is plain data.
+<<<<<<< HEAD
 	path := filepath.Join(dir, manifestFile)
 	draft := filepath.Join(dir, rowsFolder, manifestFile)
 	if err := os.WriteFile(draft, fmt.Appendf(nil, "{\"format\": %d, \"sha256\": \"%x\", \"content\": %s}\n", format, sha256.Sum256(content), content), 0o600); err != nil {
@@ -108,31 +133,47 @@ func (m *Manifest) save(dir string) error {
 		return err
 	}
 	return errors.Join(os.Rename(draft, path), syncPath(dir))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	path := filepath.Join(dir, manifestFile)
+	draft := filepath.Join(dir, rowsFolder, manifestFile)
+	if err := os.WriteFile(draft, fmt.Appendf(nil, "{\"format\": %d, \"sha256\": \"%x\", \"content\": %s}\n", format, sha256.Sum256(content), content), 0o600); err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	if err := errors.Join(syncPath(draft), syncPath(filepath.Dir(draft))); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft, path), syncPath(dir), syncPath(filepath.Join(dir, "..")))
+=======
+	return store.saveManifest(ctx, fmt.Appendf(nil, "{\"format\": %d, \"sha256\": \"%x\", \"content\": %s}\n", m.format(), sha256.Sum256(content), content))
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
-func loadManifest(dir string) (*Manifest, error) {
-	if _, err := os.Stat(dir); err != nil {
+func readManifest(ctx context.Context, store Store) ([]byte, error) {
+	if err := store.check(ctx); hasCode(err, CodeStorage) {
+		return nil, err
+	} else if err != nil {
 		return nil, adminapi.Errorf(adminapi.NotFound, "not_found", "there is no backup: %v", err)
 	}
-	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	file, err := store.open(ctx, manifestFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s has no %s, so it is not a backup that finished", dir, manifestFile)
+		return nil, adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s has no %s, so it is not a backup that finished", store, manifestFile)
 	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func loadManifest(ctx context.Context, store Store) (*Manifest, error) {
+	text, err := readManifest(ctx, store)
+	if err != nil {
 		return nil, err
 	}
 	var e envelope
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, &e); {
-	case e.Format != 0 && e.Format != format:
-		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads %d", e.Format, format).
+	case e.Format < 0 || e.Format > formatWithGroups:
+		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatWithGroups).
 			Advise("Use the version of cellstone that made it.")
 	case err != nil || e.Format == 0 || e.SHA256 != fmt.Sprintf("%x", sha256.Sum256(e.Content)) || json.Unmarshal(e.Content, m) != nil:
 		return nil, damaged(manifestFile, "its checksum does not match")
@@ -142,15 +183,37 @@ func loadManifest(dir string) (*Manifest, error) {
 	return m, nil
 }
 
+// storedTables returns the names of the tables and groups that hold some tables.
+func storedTables(tables []adminapi.TableSpec) map[string]bool {
+	names := map[string]bool{}
+	for _, table := range tables {
+		names[table.StoredIn()] = true
+	}
+	return names
+}
+
+// format returns the earliest format that can hold the backup.
+func (m *Manifest) format() int {
+	if slices.ContainsFunc(m.Tables, func(t adminapi.TableSpec) bool { return t.Group != "" }) {
+		return formatWithGroups
+	}
+	return plainFormat
+}
+
 func (m *Manifest) coversItsTables() bool {
 	i := 0
-	for _, table := range m.Tables {
+	for left := storedTables(m.Tables); len(left) > 0; {
+		if i == len(m.Files) || !left[m.Files[i].Table] {
+			return false
+		}
+		table := m.Files[i].Table
+		delete(left, table)
 		for next, covered := keyspace.Position(0), false; !covered; i++ {
 			if i == len(m.Files) {
 				return false
 			}
 			f := m.Files[i]
-			if f.Name != fileName(i) || f.Table != table.Name || f.First != next || f.Last < f.First {
+			if f.Name != fileName(i) || f.Table != table || f.First != next || f.Last < f.First {
 				return false
 			}
 			next, covered = f.Last+1, f.Last == math.MaxUint64

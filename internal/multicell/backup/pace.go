@@ -16,7 +16,12 @@ const DefaultRate = 32 << 20
 
 // Options adjust a backup, a check of one, or a restore.
 type Options struct {
+	Inventories Inventories // A restore needs it if the backup has any.
+
 	Rate bytesize.Size // Zero for DefaultRate.
+
+	// Table, if set, is the only one to verify or restore. As, if set too, is its new name.
+	Table, As string
 
 	// Neither may be nil, and both are called from one goroutine at a time.
 	Progress func(Progress) // About once a second, and at the end of each stage.
@@ -75,9 +80,9 @@ type pacer struct {
 	free map[string]time.Time // When each cell has worked off its steps.
 }
 
-func (o Options) pacer() *pacer {
-	return &pacer{rate: float64(cmp.Or(o.Rate, DefaultRate)), free: map[string]time.Time{}}
-}
+func newPacer(rate float64) *pacer { return &pacer{rate: rate, free: map[string]time.Time{}} }
+
+func (o Options) pacer() *pacer { return newPacer(float64(cmp.Or(o.Rate, DefaultRate))) }
 
 // charge accounts for a step, and returns how long to wait before the next.
 func (p *pacer) charge(now time.Time, cell string, bytes int, crowded bool) time.Duration {

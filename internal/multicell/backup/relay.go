@@ -55,16 +55,25 @@ func (r *Relay) Call(ctx context.Context, method string, request, reply any) err
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go cancelIfSilent(ctx, node, cancel)
-	err = node.Call(ctx, method, request, reply)
+	err = callWhileAnswering(ctx, node, method, request, reply)
 	if err != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.failed = r.failed || r.node.Addr == node.Addr
 	}
 	return err
+}
+
+// CallNode is Call for a particular node.
+func (r *Relay) CallNode(ctx context.Context, addr, method string, request, reply any) error {
+	return callWhileAnswering(ctx, adminapi.Client{Addr: addr, Token: r.finder.Token, HTTP: r.finder.HTTP}, method, request, reply)
+}
+
+func callWhileAnswering(ctx context.Context, node adminapi.Client, method string, request, reply any) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go cancelIfSilent(ctx, node, cancel)
+	return node.Call(ctx, method, request, reply)
 }
 
 // cancelIfSilent ends a call once its node does not answer a question that needs no other node.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -20,11 +22,19 @@ type Restore struct {
 	Creates  []adminapi.TableSpec // The tables that the fleet lacks.
 
 	fleet   Fleet
-	dir     string
+	store   Store
 	options Options
 	claim   Claim
 
+<<<<<<< HEAD
 	mentionLoneKeys sync.Once
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	mentionFailedStandby sync.Once
+=======
+	destinations destinations // Set once the tables exist.
+
+	mentionFailedStandby sync.Once
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	mu      sync.Mutex
 	layout  Layout
@@ -32,9 +42,9 @@ type Restore struct {
 }
 
 // Plan verifies a backup, and checks that a fleet can take it. It changes nothing.
-func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err error) {
-	r := &Restore{fleet: f, dir: dir, options: o}
-	if r.Manifest, err = Verify(ctx, dir, o); err != nil {
+func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err error) {
+	r := &Restore{fleet: f, store: store, options: o}
+	if r.Manifest, err = Verify(ctx, store, o); err != nil {
 		return nil, err
 	}
 	if r.layout, err = call(ctx, f, MethodLayout, nil); err != nil {
@@ -44,7 +54,7 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 	switch r.layout.Restoring {
 	case "":
 		err = r.checkEmpty(ctx)
-	case r.Manifest.ID:
+	case r.name():
 		r.Resumes = true
 	default:
 		err = ErrRestoring(r.layout.Restoring)
@@ -54,14 +64,14 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 	}
 	if err == nil && len(r.Creates) > 0 {
 		// Only those who would create the tables know whether there are nodes for them.
-		_, err = call(ctx, f, adminapi.MethodCheckTables, adminapi.CheckTablesRequest{Tables: r.Creates})
+		_, err = call(ctx, f, adminapi.MethodCheckTables, trialOf(r.Creates))
 	}
 	return r, err
 }
 
 // ErrRestoring refuses to mix one backup with part of another.
 func ErrRestoring(other string) error {
-	return adminapi.Errorf(adminapi.Refused, CodeRestoring, "the restore of another backup, %s, has not finished", other).Advise("Finish that one, or use a new fleet.")
+	return adminapi.Errorf(adminapi.Refused, CodeRestoring, "the restore of another backup, %s, has not finished", other).Advise("Finish that one, or run `cellstone backup abandon`.")
 }
 
 // ErrOvertaken refuses a Claim whose checks are out of date.
@@ -73,17 +83,30 @@ var ErrEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has
 	Advise("Nothing more is needed.")
 
 func (r *Restore) checkEmpty(ctx context.Context) error {
-	parts := slices.DeleteFunc(slices.Clone(r.layout.Parts), func(p Part) bool { return indexOf(r.Manifest.Tables, p.Table) < 0 })
+	concerned := map[string][]string{}
+	for stored := range storedTables(r.layout.Tables) {
+		concerned[stored] = r.tablesIn(stored)
+	}
+	parts := slices.DeleteFunc(slices.Clone(r.layout.Parts), func(p Part) bool { return len(concerned[p.Table]) == 0 })
 	return inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
-		return r.checkPart(ctx, parts[i])
+		return r.checkPart(ctx, parts[i], concerned[parts[i].Table])
 	})
 }
 
-func (r *Restore) checkPart(ctx context.Context, p Part) error {
+// checkPart fails if a part has a key of one of some tables.
+func (r *Restore) checkPart(ctx context.Context, p Part, tables []string) error {
+	look, what := eval.Step{Verb: eval.Look}, "table "+tables[0]
+	if sharedtable.IsGroup(p.Table) {
+		look.SharedTables = tables
+	}
+	if len(tables) > 1 {
+		what += ", or another of the backup's shared tables,"
+	}
 	for at := (eval.Place{Position: p.Bounds.First}); ; {
-		_, reply, err := r.stepAt(ctx, p.Table, at.Position, eval.Step{Verb: eval.Look, Key: at.Key}, nil)
+		look.Key = at.Key
+		_, reply, err := r.stepAt(ctx, p.Table, at.Position, look, nil)
 		if err == nil && reply.HasRows {
-			err = adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "table %s already has keys", p.Table).Advise("Restore into a new fleet, before its clients start.")
+			err = adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "%s already has keys", what).Advise("Restore into a new fleet, or restore one table under a new name with --table and --as.")
 		}
 		switch {
 		case err != nil:
@@ -104,7 +127,17 @@ func indexOf(tables []adminapi.TableSpec, name string) int {
 
 // planTable fits a table's policy to the fleet. It never lets keys out of their regions unasked.
 func (r *Restore) planTable(spec adminapi.TableSpec) error {
+	if _, part, ofInventory := inventory.SplitTableName(spec.Name); part == inventory.Carts {
+		return r.planInventory(spec)
+	} else if ofInventory {
+		return nil
+	}
+	spec.Name, spec.Group = r.options.nameOf(spec.Name), ""
+	if r.layout.Alone {
+		spec.Spans = ""
+	}
 	if i := indexOf(r.layout.Tables, spec.Name); i >= 0 {
+		spec.Spans, spec.Group = r.layout.Tables[i].Spans, r.layout.Tables[i].Group
 		if !r.Resumes && fmt.Sprint(r.layout.Tables[i]) != fmt.Sprint(spec) {
 			r.options.Notice(fmt.Sprintf("Table %s exists, and keeps its own policy in place of the backup's.", spec.Name))
 		}
@@ -115,12 +148,16 @@ func (r *Restore) planTable(spec adminapi.TableSpec) error {
 	case len(spec.Regions) > 0 && len(there) == 0:
 		return adminapi.Errorf(adminapi.Refused, CodePolicy, "table %s must stay in %s, and the fleet has no cell there", spec.Name, strings.Join(spec.Regions, " or ")).
 			Advise("To give it another policy, run `cellstone table create %s` first.", spec.Name)
-	case r.layout.Alone && (len(spec.Regions) > 0 || spec.LagLimit > 0 || spec.NoStandby):
+	case r.layout.Alone && (spec.CheckForLoneCell("") != nil || spec.NoStandby):
 		r.options.Notice(fmt.Sprintf("The cell stands alone, so table %s keeps only the replicas of its policy.", spec.Name))
-		spec = adminapi.TableSpec{Name: spec.Name, Replicas: spec.Replicas}
+		spec = adminapi.TableSpec{Name: spec.Name, Replicas: spec.Replicas, Feed: spec.Feed}
 	case len(there) < len(spec.Regions):
 		r.options.Notice(fmt.Sprintf("Of the regions of table %s, the fleet has only %s.", spec.Name, strings.Join(there, " and ")))
 		spec.Regions = there
+	}
+	if spec.Home != "" && !slices.Contains(r.layout.Regions, spec.Home) {
+		r.options.Notice(fmt.Sprintf("The fleet has no cell in %s, so table %s has no home region.", spec.Home, spec.Name))
+		spec.Home = ""
 	}
 	r.Creates = append(r.Creates, spec)
 	return nil
@@ -147,24 +184,74 @@ func change(ctx context.Context, f Fleet, method string, request any) (refused b
 
 // Run claims the fleet, makes the tables, and fills them. If it fails, it can be planned and run again.
 func (r *Restore) Run(ctx context.Context) error {
+<<<<<<< HEAD
 	// From here on, the fleet knows that the keys in the backup's tables are this backup's.
 	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, r.claim)
 	if refused {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	for i, spec := range r.Creates {
+		refused, err := change(ctx, r.fleet, "create-table", spec)
+		if i == 0 && refused {
+			return err
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInterrupted, err)
+		}
+	}
+	// From here on, the fleet knows that the keys in those tables are this backup's.
+	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, Named{r.Manifest.ID})
+	if len(r.Creates) == 0 && refused {
+=======
+	for i, spec := range r.Creates {
+		method, request := creation(spec)
+		refused, err := change(ctx, r.fleet, method, request)
+		if i == 0 && refused {
+			return err
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInterrupted, err)
+		}
+	}
+	// From here on, the fleet knows that the keys in those tables are this backup's.
+	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, Named{r.name()})
+	if len(r.Creates) == 0 && refused {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return err
 	}
 	for i := 0; i < len(r.Creates) && err == nil; i++ {
 		_, err = change(ctx, r.fleet, "create-table", r.Creates[i])
 	}
 	if err == nil {
+		err = r.eachInventory(ctx, Inventories.Close)
+	}
+	if err == nil {
 		err = r.loadAll(ctx)
 	}
+<<<<<<< HEAD
 	if errors.Is(err, ErrEnded) {
 		return ErrEnded
 	} else if err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if err != nil {
+=======
+	if err == nil {
+		err = r.eachInventory(ctx, Inventories.Repair)
+	}
+	if err != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
-	if _, err := call(ctx, r.fleet, MethodEndRestore, Named{r.Manifest.ID}); err != nil {
+	if _, err := call(ctx, r.fleet, MethodEndRestore, Named{r.name()}); err != nil {
 		return fmt.Errorf("%w: %w: %w", ErrInterrupted, ErrEndUnconfirmed, err)
 	}
 	return nil
+}
+
+// Abandon makes a fleet forget the restore that it has begun, and returns its name, or "" if there is none. The keys stay.
+func Abandon(ctx context.Context, f Fleet) (string, error) {
+	layout, err := call(ctx, f, MethodLayout, nil)
+	if err == nil && layout.Restoring != "" {
+		_, err = call(ctx, f, MethodAbandonRestore, Named{layout.Restoring})
+	}
+	return layout.Restoring, err
 }

@@ -11,8 +11,8 @@ import (
 // step closer costs a split, and spans are never merged.
 const tolerance = 0.2
 
-// maxSpansForSplit keeps new cells from filling the directory's row, as maxLedgerForNewTable keeps new tables. A span
-// takes about 110 bytes of it, so this is two thirds of the row. Beyond it, balancing moves only whole spans.
+// maxSpansForSplit keeps new cells from filling the map, as maxSpansForNewTable keeps new tables. Beyond it, balancing
+// moves only whole spans.
 const maxSpansForSplit = 6000
 
 // A chore is one step toward balance.
@@ -25,9 +25,20 @@ type chore struct {
 // balance takes one step at a time for each table, except that every home may be
 // spreading its standbys at once. A region that comes back has many to take.
 func (d *draft) balance(table fleet.Table) {
-	if c, needed := d.nextChore(table); needed && d.idle(c.span) {
+	if c, needed := d.nextChore(table); needed && d.idle(c.span) && (!table.Feed.On() || d.standbyIsPastRecord(c.span)) {
 		c.do()
 	}
+}
+
+// standbyIsPastRecord reports whether a span's standby is current, and has all that came before the span's record. The
+// feed's history from before a split stays in the left half. So the halves must keep one standby until that has passed the
+// split, or a failover could cut that history at another point than the right half's rows.
+func (d *draft) standbyIsPastRecord(s fleet.Span) bool {
+	if s.Standby == nil {
+		return true
+	}
+	lag := d.standing(s, *s.Standby).stream.Lag
+	return lag >= 0 && lag+d.silence(s.Standby.Cell) <= min(d.age(s)/2, liveFor)
 }
 
 // nextChore returns nothing while a table is changing, or a cell that it could

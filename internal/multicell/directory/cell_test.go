@@ -8,7 +8,9 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 const backfillTime = 2 * time.Second
@@ -32,10 +34,11 @@ type modelCell struct {
 
 	closed *closure // Set once it has restarted, and some standbys keep its homes closed.
 
-	known  *fleet.Map
-	digest fleet.Digest
-	homes  []fleet.Span
-	news   bool
+	known   *fleet.Map
+	digest  fleet.Digest
+	history mapsync.History
+	homes   []fleet.Span
+	news    bool
 
 	leases   fleet.Leases
 	lastAck  time.Duration            // When it last served a span that another cell has since been given.
@@ -53,7 +56,7 @@ func (w *world) addCell(name string, nodes int) *modelCell {
 	w.cell(name).down = true
 	region, _, _ := strings.Cut(name, "-")
 	c := &modelCell{
-		w: w, name: name, id: fmt.Sprint(w.rand.Uint32()), region: region, nodes: nodes, digest: emptyDigest, known: new(fleet.Map),
+		w: w, name: name, id: fmt.Sprint(w.rand.Uint32()), region: region, nodes: nodes, digest: mapsync.Empty.Digest, known: new(fleet.Map),
 		renewed: map[string]time.Duration{}, flowed: map[fleet.StreamID]time.Duration{},
 		broken: map[fleet.StreamID]bool{}, progress: map[keyspace.TableID]time.Duration{},
 	}
@@ -68,8 +71,8 @@ func (c *modelCell) learn(m *fleet.Map, from string) {
 		return
 	}
 	merged := c.known.Merge(m)
-	if digest := merged.Digest(); digest != c.digest {
-		c.known, c.digest, c.news, c.homes = merged, digest, true, nil
+	if c.history.Add(merged) {
+		c.known, c.digest, c.news, c.homes = merged, c.history.Present().Digest, true, nil
 	}
 	if c.registered() {
 		c.homes = ledger{Map: c.known}.spans(homedIn(c.name))
@@ -120,6 +123,10 @@ func (c *modelCell) keepReporting(t *actor.Task) {
 		renewal, err := actor.Call[fleet.Renewal](t, actor.CellLeader(fleet.DirectoryCell), fleet.MethodReport, report, actor.Timeout)
 		if c.refusal = err; err != nil || c.down {
 			continue
+		}
+		if renewal.Delta != nil {
+			answered, _ := c.history.Expand(renewal.Delta)
+			renewal.Map = answered.Map
 		}
 		c.learn(renewal.Map, fleet.DirectoryCell)
 		ahead = renewal.Digest != c.digest
@@ -189,14 +196,22 @@ func (c *modelCell) methods() actor.Methods {
 	return actor.Methods{
 		fleet.MethodProbe: actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
 		fleet.MethodPoll:  actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
-		fleet.MethodTell: actor.Typed(func(_ *actor.Task, m *fleet.Map) (fleet.Report, error) {
-			if c.restless {
-				c.run++
+		fleet.MethodTell:  actor.Typed(c.tell),
+		fleet.MethodTellDelta: actor.Typed(func(t *actor.Task, delta *fleet.Delta) (fleet.Report, error) {
+			if told, ok := c.history.Expand(delta); ok {
+				return c.tell(t, told.Map)
 			}
-			c.learn(m, fleet.DirectoryCell)
-			return c.report(), nil
+			return fleet.Report{}, adminapi.Errorf(adminapi.Refused, fleet.CodeUnknownBase, "no such map")
 		}),
 	}
+}
+
+func (c *modelCell) tell(_ *actor.Task, m *fleet.Map) (fleet.Report, error) {
+	if c.restless {
+		c.run++
+	}
+	c.learn(m, fleet.DirectoryCell)
+	return c.report(), nil
 }
 
 func (c *modelCell) report() fleet.Report {
@@ -245,10 +260,16 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 		})
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Backfill || c.backfilled(f.Table))
+<<<<<<< HEAD
 	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
 	if ready && !c.uncounted && !s.HasCandidate() {
 		member.CountedIn = s.Revision
 	}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
+=======
+	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready, Audited: s.Revision}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if c.w.cell(s.Home.Cell).closed.hasLost(f) {
 		member.Ahead = []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: wallStart}}
 	}

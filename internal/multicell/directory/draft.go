@@ -44,6 +44,8 @@ type draft struct {
 	changed bool
 	events  []event // For the log, once the draft is stored.
 	touched map[fleet.SpanID]bool
+
+	allCellsInOrder bool // It is set only during plan, which changes no cell. See cellsAreInOrder.
 }
 
 type event struct {
@@ -171,9 +173,9 @@ func (d *draft) newStreamID() fleet.StreamID {
 }
 
 // streamBetween returns the one stream that a home's standbys in a cell share.
-// Jobs have another, so that no backlog of data holds them up.
+// Each fleet.Lane has its own.
 func (d *draft) streamBetween(of fleet.Span, home, to string) (stream fleet.StreamID) {
-	for _, s := range d.spans(func(s fleet.Span) bool { return s.Home.Cell == home && s.System() == of.System() }) {
+	for _, s := range d.spans(func(s fleet.Span) bool { return s.Home.Cell == home && s.Lane() == of.Lane() }) {
 		if standingByIn(to)(s) {
 			return s.Standby.Stream
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -83,12 +83,12 @@ func TestAFailoverEndsWithItsEra(t *testing.T) {
 // Nothing else shows the loss here, since the row goes back under a process that it lists.
 func TestNewsFromItsOwnEraMakesADirectoryBeginAnother(t *testing.T) {
 	w := settledWorld(t, 1)
-	old, era := w.row, w.stored.Era
+	old, era := w.rows, w.stored.Era
 	perform[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "east-1"})
 	w.mustSettle(time.Minute)
 	w.halt()
 	w.run(time.Second)
-	w.row = old
+	w.rows = old
 	w.elect()
 	w.run(5 * time.Second)
 	if w.stored.Era <= era {
@@ -102,7 +102,7 @@ func TestANewDirectoryFailsOverNoCellThatItHasNeverHeard(t *testing.T) {
 		w := settledWorld(t, backfill)
 		faults["cut"](w.cell("east-1"))
 		w.boot += 10 << backfill // The new era's salt may be above or below the old one's.
-		w.restore(kv.Item{})
+		w.restore(actortest.Rows{})
 		w.run(20 * time.Second)
 		w.restart() // It must remember why it waits.
 		w.run(10 * time.Second)
@@ -130,7 +130,7 @@ func (w *world) mustFailOverOnlyAfterVouch(t *testing.T, cellName string) {
 func TestANewDirectoryFailsOverNoCellWhoseRangesItHasNotReached(t *testing.T) {
 	w := settledWorld(t, 1)
 	w.cell("east-1").rangesCutOff = true
-	w.restore(kv.Item{})
+	w.restore(actortest.Rows{})
 	w.run(20 * time.Second)
 	w.elect()
 	w.run(10 * time.Second)
@@ -160,7 +160,7 @@ func TestAFailoverThatANewEraDropsIsAnsweredAtOnce(t *testing.T) {
 func TestTheLeasesOfAReplacedDirectoryCoverNoRange(t *testing.T) {
 	w := settledWorld(t, 1)
 	old := w.stored
-	w.restore(kv.Item{})
+	w.restore(actortest.Rows{})
 	w.run(10 * time.Second)
 	w.mustSettle(time.Minute)
 	leases := old.DirectLeases(fleet.DirectoryCell, old.Grants("east-1", func(fleet.Span) bool { return true }))
@@ -182,7 +182,7 @@ func TestACellThatWasFoundedAgainInheritsNoSpanThroughANewDirectory(t *testing.T
 		if namesake.refusal == nil {
 			t.Fatal("the first directory admitted the namesake")
 		}
-		w.restore(kv.Item{})
+		w.restore(actortest.Rows{})
 		w.run(20 * time.Second)
 		if c, _ := w.stored.Cell("east-1"); c.CellID != lost.id || len(namesake.homes) > 0 {
 			t.Fatalf("backfill %d: the empty cell is now home to %d spans of the one that was lost", backfill, len(namesake.homes))

@@ -16,9 +16,9 @@ import (
 // the status and the event log. Those three have no other source for the figures.
 
 // recordFailover adds the record of a promotion to the draft that makes it. The cell is Failed already.
-func (d *draft) recordFailover(cellName string, promoted []fleet.Span, streams []adminapi.StreamStatus) fleet.FailoverID {
+func (d *draft) recordFailover(cellName, orderedBy string, promoted []fleet.Span, streams []adminapi.StreamStatus) fleet.FailoverID {
 	c, _ := d.Map.Cell(cellName)
-	f := fleet.Failover{Cell: cellName, Outage: c.Outage, Number: 1, Time: d.wall, Spans: len(fleet.OfUsers(promoted))}
+	f := fleet.Failover{Cell: cellName, Outage: c.Outage, Number: 1, Time: d.wall, Spans: len(fleet.OfUsers(promoted)), OrderedBy: orderedBy}
 
 	// Within an era, a span is promoted from a given revision only once.
 	unique := fmt.Sprint(d.Map.Era, " ", promoted[0].ID, " ", promoted[0].Revision)
@@ -56,7 +56,7 @@ func DescribeFailovers(failovers []fleet.Failover) (records []adminapi.FailoverR
 	for _, f := range failovers {
 		record := adminapi.FailoverRecord{
 			ID: fmt.Sprintf("%016x", uint64(f.ID)), Cell: f.Cell, Time: timeOf(f.Time), Spans: f.Spans,
-			Streams: []adminapi.StreamStatus{},
+			Streams: []adminapi.StreamStatus{}, OrderedBy: f.OrderedBy,
 		}
 		for _, s := range f.Streams {
 			record.Streams = append(record.Streams, adminapi.StreamStatus{
@@ -75,6 +75,9 @@ func DescribeFailovers(failovers []fleet.Failover) (records []adminapi.FailoverR
 func FailoverEvents(m *fleet.Map) (events []adminapi.Event) {
 	for _, record := range DescribeFailovers(m.Failovers) {
 		details := []string{fmt.Sprintf("spans=%d possible_loss=%s", record.Spans, describeLoss(record.Loss))}
+		if record.OrderedBy != "" {
+			details = append(details, "standing_order_of="+record.OrderedBy)
+		}
 		for _, s := range record.Streams {
 			details = append(details, fmt.Sprintf("cut_off[%s]=%s", s.Standby, s.CutOff.Format(time.RFC3339Nano)))
 		}

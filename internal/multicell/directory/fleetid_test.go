@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 )
 
 func TestADirectoryMergesNoMapOfAnotherFleet(t *testing.T) {
@@ -32,7 +32,7 @@ func TestANewDirectoryTakesTheFleetsIDFromItsCells(t *testing.T) {
 	w.growTo(3)
 	w.mustSettle(time.Minute)
 	id := w.current.Map().Fleet
-	w.restore(kv.Item{})
+	w.restore(actortest.Rows{})
 	w.run(20 * time.Second)
 	if got := w.current.Map().Fleet; id == "" || got != id {
 		t.Errorf("the fleet was %q, and is now %q", id, got)

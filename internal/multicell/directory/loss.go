@@ -15,11 +15,28 @@ import (
 
 // describeStreams sums up the streams that carry some spans' standbys, in order
 // of home and standby. A sighting must have been taken no earlier than it says.
-// Those of jobs are left out: no accepted job is within their lag.
+// Those of jobs and of stock are left out: no accepted job or change of stock is within their lag.
 func (d *draft) describeStreams(spans []fleet.Span, sightings map[string]sighting) []adminapi.StreamStatus {
+	return d.describeLane(fleet.DataLane, spans, sightings)
+}
+
+// describePromoted is describeStreams for a failover. That must name every new home, so it lists a stream of stock if no
+// other goes to the same cell.
+func (d *draft) describePromoted(spans []fleet.Span, sightings map[string]sighting) []adminapi.StreamStatus {
+	streams := d.describeStreams(spans, sightings)
+	for _, stock := range d.describeLane(fleet.StockLane, spans, sightings) {
+		if !slices.ContainsFunc(streams, func(s adminapi.StreamStatus) bool { return s.Standby == stock.Standby }) {
+			stock.Loss = new(adminapi.Millis)
+			streams = append(streams, stock)
+		}
+	}
+	return streams
+}
+
+func (d *draft) describeLane(lane fleet.Lane, spans []fleet.Span, sightings map[string]sighting) []adminapi.StreamStatus {
 	streams, order := map[fleet.StreamID][]fleet.Span{}, []fleet.StreamID{}
 	for _, s := range spans {
-		if s.Standby == nil || s.System() {
+		if s.Standby == nil || s.Lane() != lane {
 			continue
 		}
 		if streams[s.Standby.Stream] == nil {
@@ -107,7 +124,8 @@ func (d *draft) exposure(spans []fleet.Span, seen sighting) (lag time.Duration, 
 // An assessment says what a failover of some of a cell's spans would do.
 type assessment struct {
 	adminapi.Failover
-	promoted []fleet.Span
+	promoted  []fleet.Span
+	unaudited []fleet.SpanID // See awaitAudits.
 }
 
 // assess checks a failover against its terms, given fresh word from the standbys.
@@ -130,9 +148,17 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 			return a, obstacle.Advise("%s", strings.TrimSpace(obstacle.Advice+" Add --partial to fail over the other spans, and leave such ones behind."))
 		}
 	}
+<<<<<<< HEAD
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
 	a.noteGaps(func(s fleet.Span) bool { return showsGap(sightings[s.Standby.Cell], s) })
 	a.Streams = append(a.Streams, describeFallbacks(a.promoted)...)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
+	a.noteGaps(func(s fleet.Span) bool { return sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged })
+=======
+	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describePromoted(a.promoted, sightings)
+	a.noteGaps(func(s fleet.Span) bool { return sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged })
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }

@@ -39,7 +39,7 @@ func (d *draft) detoured(s fleet.Span) bool {
 		return false
 	}
 	return d.room(s, origin) && !d.broken(s, origin) && !d.standing(s, *s.Incoming).ready() && !slices.ContainsFunc(d.Map.Spans, func(other fleet.Span) bool {
-		return other.Standby == nil && other.Incoming == nil && other.System() == s.System() && d.homeward(other, d.Notes[other.ID].Origin) &&
+		return other.Standby == nil && other.Incoming == nil && other.Lane() == s.Lane() && d.homeward(other, d.Notes[other.ID].Origin) &&
 			(other.Home.Cell == s.Home.Cell || d.Notes[other.ID].Origin == origin)
 	})
 }
@@ -48,14 +48,15 @@ func (d *draft) detoured(s fleet.Span) bool {
 func (d *draft) destination(s fleet.Span) string {
 	home, _ := d.Map.Cell(s.Home.Cell)
 	origin := d.Notes[s.ID].Origin
-	if home.Duty == fleet.Active && origin == "" {
+	belongs := home.Duty == fleet.Active && suitsHome(d.tableOf(s), home.Region)
+	if belongs && origin == "" {
 		return ""
 	}
 	homes := d.homes(d.tableOf(s))
 	switch {
 	case slices.Contains(homes, origin):
 		return origin
-	case home.Duty == fleet.Active || len(homes) == 0:
+	case belongs || len(homes) == 0 || slices.Contains(homes, home.Name):
 		return ""
 	case s.Standby != nil && slices.Contains(homes, s.Standby.Cell):
 		return s.Standby.Cell // It has the data already.
@@ -68,6 +69,10 @@ func (d *draft) destination(s fleet.Span) string {
 	}
 	surplus := d.surpluses(s.Table, homes)
 	return slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) })
+}
+
+func suitsHome(table fleet.Table, region string) bool {
+	return allowsRegion(table, region) && (table.Home == "" || table.Home == region)
 }
 
 // move starts a span on its way, if it can start now.
@@ -165,7 +170,7 @@ func (d *draft) allowance(s fleet.Span) time.Duration {
 func (d *draft) stalled(s fleet.Span, newHome fleet.Copy) bool {
 	kept := d.bestLeftover(s, newHome).Cell
 	return !d.tableOf(s).NoStandby && slices.ContainsFunc(d.Map.Spans, func(other fleet.Span) bool {
-		if other.Home.Cell != newHome.Cell || other.System() != s.System() || !standingByIn(kept)(other) {
+		if other.Home.Cell != newHome.Cell || other.Lane() != s.Lane() || !standingByIn(kept)(other) {
 			return false
 		}
 		stream := d.standing(other, *other.Standby).stream

@@ -12,13 +12,18 @@ func (d *draft) plan() {
 	if !d.informed() {
 		return
 	}
-	d.each(d.setAside)
+	d.allCellsInOrder = d.cellsAreInOrder()
+	defer func() { d.allCellsInOrder = false }()
+	d.setAside()
 	d.each(d.giveUpFreedCopies)
 	d.each(d.pardon)
 	d.each(d.settleReplaced)
+	d.each(d.noteBackfillWork)
 	d.each(d.advance)
 	d.outrankPredecessor()
 	d.pinShards()
+	d.finishDrops()
+	d.eachIdle(d.removeUnwantedStandby)
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)
 	d.eachIdle(d.dismissStandby)
@@ -48,7 +53,15 @@ func (d *draft) each(rule func(fleet.Span)) {
 }
 
 func (d *draft) mayChange(s fleet.Span) bool {
+	if d.allCellsInOrder {
+		return !d.touched[s.ID]
+	}
 	return !d.touched[s.ID] && d.mayRevise(s) && d.Confirmed[s.Home.Cell] && !d.failingOver(s.Home.Cell) && !d.joining(s)
+}
+
+// cellsAreInOrder reports whether no cell gives mayChange a reason to refuse, as is usual.
+func (d *draft) cellsAreInOrder() bool {
+	return len(d.Failovers) == 0 && !slices.ContainsFunc(d.Map.Cells, func(c fleet.Cell) bool { return !d.Confirmed[c.Name] || c.Joining })
 }
 
 func (d *draft) eachIdle(rule func(fleet.Span)) {
@@ -150,8 +163,14 @@ func (d *draft) recordCuts(s fleet.Span) {
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
 		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
+<<<<<<< HEAD
 			if cut.Uncertain || r.NewHome.Backfill && cut.At == 0 {
 				s = withDoubtedCuts(s)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+			if r.Uncertain { // The new home was promoted without an audit.
+				cut = fleet.Cut{Uncertain: true}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			}
 			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
 			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan

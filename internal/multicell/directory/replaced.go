@@ -128,6 +128,7 @@ func (d *draft) keepRetiredCopy(s fleet.Span, i int, r fleet.RetiredCopy) {
 }
 
 func (d *draft) freeRetiredCopy(s fleet.Span, i int) {
+	s.NoteLossless(s.RetiredCopies[i])
 	what := "freed its old standby in " + s.RetiredCopies[i].Cell
 	s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
 	d.put(s, what)

@@ -8,7 +8,30 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
+
+// MethodCreateInventory takes an InventorySpec, and returns a Progress. It is safe to repeat.
+const MethodCreateInventory = "create-inventory"
+
+// provideInventory lays out all of an inventory's tables in one draft, or none.
+func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi.Progress, _ error) {
+	tables, err := spec.Tables()
+	if err != nil {
+		return progress, err
+	}
+	for _, tableSpec := range tables {
+		table := d.tableOfSpec(tableSpec)
+		if existing, exists := d.Map.Table(table.Name); exists && !samePolicy(existing, table) {
+			return progress, spec.ErrExists()
+		}
+		if err := d.ensureTable(table); err != nil {
+			return progress, err
+		}
+		progress = cmp.Or(progress, d.progressOfTable(table.Name))
+	}
+	return progress, nil
+}
 
 // In a table with fleet.Table.Shards, each cell has some tags of its own. The hash and the routing are as usual. The directory
 // gives each such tag a span to itself, and homes that in the tag's cell whenever the cell is active. Nothing else balances
@@ -22,7 +45,7 @@ type placedShard struct {
 
 // shardsOf returns a table's shards in order of position. A cell has shards whatever its duty, since they keep its name.
 func (d *draft) shardsOf(table fleet.Table) (placed []placedShard) {
-	layout := inventory.Layout{ShardsPerCell: table.Shards}
+	layout := inventory.Layout{ShardsPerCell: table.Shards} // The table may not be in the map yet.
 	for _, c := range d.Map.Cells {
 		layout.Cells = append(layout.Cells, c.Name)
 	}
@@ -91,4 +114,20 @@ func (d *draft) pinShards() {
 			}
 		}
 	}
+}
+
+// inheritedLoss returns the fleet.Cell.InheritedLoss of a cell that is being registered. A cell that takes an old one's name
+// takes its shards too.
+func (d *draft) inheritedLoss(cellName string) (inherited map[string]fleet.Epoch) {
+	if old, known := d.Map.Cell(cellName); known {
+		return old.InheritedLoss
+	}
+	own := &fleet.Map{Cells: []fleet.Cell{{Name: cellName}}, Tables: d.Map.Tables, Spans: d.Map.Spans}
+	for _, s := range own.Shards() {
+		if s.Span.LossEpoch != 0 {
+			inherited = cloneMap(inherited)
+			inherited[s.Name()] = s.Span.LossEpoch
+		}
+	}
+	return inherited
 }

@@ -14,7 +14,7 @@ import (
 
 var cartsTable = fleet.Table{Name: inventory.Carts.Name("shop"), Replicas: 3, Shards: 3}
 
-// createCarts does what no request can ask for yet.
+// createCarts makes that table without the rest of its inventory.
 func (w *world) createCarts() {
 	w.leader.Go(func(t *actor.Task) {
 		if err := w.current.change(t, func(d *draft) error { return d.ensureTable(cartsTable) }); err != nil {
@@ -79,7 +79,7 @@ func TestEachShardLivesInItsOwnCell(t *testing.T) {
 	if slices.ContainsFunc(w.spansOfShards(first), homedIn(first)) {
 		t.Error("a shard has stayed in a drained cell")
 	}
-	w.restore(w.row)
+	w.restore(w.rows)
 	w.run(10 * time.Second)
 	w.mustAsk(MethodFailback, adminapi.CellRequest{Cell: first})
 	w.mustHaveShardsAtHome("after a drain")
@@ -121,5 +121,16 @@ func TestNoRequestCanCreateAnInventorysTable(t *testing.T) {
 	w := settledWorld(t, 1)
 	if _, err := perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: cartsTable.Name, Replicas: 3}); err == nil {
 		t.Error("it was created")
+	}
+}
+
+func TestAFailoverNamesANewHomeThatGetsOnlyStock(t *testing.T) {
+	w := settledWorld(t, 1)
+	home, d := w.cells[0].name, draft{ledger: w.current.record.Value, view: w.current.view}
+	stock := slices.Clone(fleet.OfUsers(d.spans(homedIn(home)))[:1])
+	stock[0].Table = inventory.Items.Name("shop")
+	a, err := d.assess(home, stock, terms{}, d.cells)
+	if err != nil || len(a.Streams) != 1 || a.Streams[0].Standby != stock[0].Standby.Cell || *a.Loss != 0 {
+		t.Errorf("got %+v, %v", a.Failover, err)
 	}
 }

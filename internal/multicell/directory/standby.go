@@ -76,6 +76,23 @@ func (d *draft) protectorsOf(table fleet.Table, home string) []string {
 	return names
 }
 
+// unwanted reports whether a table has been altered so that a span's standby may be nowhere.
+func (d *draft) unwanted(s fleet.Span) bool {
+	table := d.tableOf(s)
+	if s.Standby == nil || table.Revision == 0 {
+		return false
+	}
+	present, _ := d.Map.Cell(s.Standby.Cell)
+	return table.NoStandby || !allowsRegion(table, present.Region) && d.destination(s) == "" && len(d.protectors(s)) == 0
+}
+
+// removeUnwantedStandby waits until the stream is whole, because the standby of a broken one may have writes that its home lacks.
+func (d *draft) removeUnwantedStandby(s fleet.Span) {
+	if d.unwanted(s) && d.standing(s, *s.Standby).ready() && !awaitsSuccessor(s) {
+		d.dropStandby(s)
+	}
+}
+
 // replaceStandby moves a standby out of a cell where it no longer belongs.
 func (d *draft) replaceStandby(s fleet.Span) {
 	if d.misplaced(s) {
@@ -83,7 +100,7 @@ func (d *draft) replaceStandby(s fleet.Span) {
 	}
 }
 
-// misplaced reports whether a span's standby is in a draining cell, or is a
+// misplaced reports whether a span's standby is in a draining cell or outside its table's regions, or is a
 // neighbor when another region would do, and there is somewhere else for it.
 func (d *draft) misplaced(s fleet.Span) bool {
 	if s.Standby == nil {
@@ -91,7 +108,7 @@ func (d *draft) misplaced(s fleet.Span) bool {
 	}
 	present, _ := d.Map.Cell(s.Standby.Cell)
 	home, _ := d.Map.Cell(s.Home.Cell)
-	if present.Duty != fleet.Draining && present.Region != home.Region {
+	if present.Duty != fleet.Draining && present.Region != home.Region && allowsRegion(d.tableOf(s), present.Region) {
 		return false
 	}
 	allowed := d.standbys(d.tableOf(s), home.Name)
@@ -160,7 +177,7 @@ func (d *draft) room(of fleet.Span, to string) bool {
 	}
 	relief := d.homeward(of, to)
 	rival := func(s fleet.Span) bool {
-		if s.Incoming == nil || d.nearlyEmpty(s) || s.System() != of.System() || d.exposed(of) && d.spreading(s) {
+		if s.Incoming == nil || d.nearlyEmpty(s) || s.Lane() != of.Lane() || d.exposed(of) && d.spreading(s) {
 			return false
 		}
 		return !relief || s.Incoming.Cell == d.Notes[s.ID].Origin
@@ -173,12 +190,18 @@ func (d *draft) room(of fleet.Span, to string) bool {
 func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 	first := s.Standby == nil && s.Revision.Count() == revisionCreated
 	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Backfill: true, Added: d.nextRevision(s), Replaces: !first}
+<<<<<<< HEAD
 	if !d.exposed(s) && !backfillingAgain(s) {
 		s.Incoming.Candidacy = fleet.Candidate
 	}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	s.Incoming.HomeRanges = d.cells[s.Home.Cell].spans[s.ID].Ranges
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	d.put(s, "backfilling")
 }
 
+<<<<<<< HEAD
 // hopeless reports whether an incoming copy should be given up. Until then the home keeps a backlog for it.
 func (d *draft) hopeless(s fleet.Span) bool {
 	st := d.standing(s, *s.Incoming)
@@ -187,6 +210,18 @@ func (d *draft) hopeless(s fleet.Span) bool {
 	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.unseen(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
 }
 
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// hopeless reports whether an incoming copy should be given up. Until then the
+// home needs it for every write that waits, and for its standby's renewals.
+func (d *draft) hopeless(s fleet.Span) bool {
+	st := d.standing(s, *s.Incoming)
+	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
+	unplaced := d.age(s) >= d.pace.Silence && !d.placed(s, s.Incoming.Cell) && d.live(s.Incoming.Cell)
+	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.unseen(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
+}
+
+=======
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
 	if d.exposed(s) || d.standing(s, *s.Incoming).Backfilled == 1 { // It may have overtaken the standby.
@@ -285,6 +320,8 @@ func (d *draft) trailsStandby(s fleet.Span, margin time.Duration) bool {
 	present := d.standing(s, *s.Standby)
 	allowed := replacementSlack
 	switch {
+	case present.Damaged: // It may lack a write of any age, whatever its stream's lag.
+		return false
 	case present.heard && present.stream.Lag != kv.LagUnknown:
 		allowed += present.stream.Lag
 		if limit := d.tableOf(s).LagLimit; limit > 0 {
@@ -329,7 +366,7 @@ func backfillingAgain(s fleet.Span) bool {
 // broken reports whether the stream between two cells has yet to be replaced.
 func (d *draft) broken(of fleet.Span, to string) bool {
 	return slices.ContainsFunc(d.Map.Spans, func(s fleet.Span) bool {
-		return s.Home.Cell == of.Home.Cell && s.System() == of.System() && standingByIn(to)(s) && (backfillingAgain(s) || d.standing(s, *s.Standby).stream.Broken)
+		return s.Home.Cell == of.Home.Cell && s.Lane() == of.Lane() && standingByIn(to)(s) && (backfillingAgain(s) || d.standing(s, *s.Standby).stream.Broken)
 	})
 }
 

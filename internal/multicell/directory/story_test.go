@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -43,7 +43,7 @@ type story struct {
 	out       strings.Builder
 	began     time.Duration
 	quiet     bool
-	backup    kv.Item
+	backup    actortest.Rows
 	failovers []*errand[adminapi.Failover]
 }
 
@@ -123,9 +123,9 @@ func (s *story) step(verb string, args []string) {
 func (s *story) disturbDirectory(how string) {
 	map[string]func(){
 		"stop": s.halt, "elect": s.elect, "restart": s.restart,
-		"back-up": func() { s.backup = s.row },
+		"back-up": func() { s.backup = s.rows },
 		"restore": func() { s.restore(s.backup) },
-		"wipe":    func() { s.restore(kv.Item{}) },
+		"wipe":    func() { s.restore(actortest.Rows{}) },
 	}[how]()
 }
 

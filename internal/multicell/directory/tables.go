@@ -1,24 +1,18 @@
 package directory
 
 import (
-	"encoding/json"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/golang/snappy"
-
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 var (
-	tableName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 	defaultTable = fleet.Table{Name: cell.DefaultTable, Replicas: 3}
 	jobsTable    = fleet.Table{Name: fleet.JobsTable, Replicas: 3}
 )
@@ -45,7 +39,7 @@ func (d *draft) ensureTable(table fleet.Table) error {
 		existing = defaultTable
 	}
 	if existing.Name != "" && !samePolicy(existing, table) {
-		return adminapi.Errorf(adminapi.Refused, "table_exists", "table %s exists already, with another policy; see `cellstone table list`", table.Name)
+		return errTableExists(table.Name)
 	}
 	if exists {
 		return nil
@@ -60,6 +54,7 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	case (len(homes) == 0 || unwritable) && len(d.witnesses()) < len(d.Map.Members()):
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell may hold table %s yet, and one is still joining", table.Name)
 	case len(homes) == 0:
+<<<<<<< HEAD
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name).
 			Advise("Drained nodes do not count, nor do more than %d in one domain.", table.Replicas/2)
 	case unwritable:
@@ -67,7 +62,18 @@ func (d *draft) ensureTable(table fleet.Table) error {
 			Advise("Add a cell with %d checkout nodes in the table's regions, or run `cellstone table create %s` with more regions or no lag limit.", table.Replicas, table.Name)
 	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
 		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
+	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
+		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
+=======
+		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
+	case table.Name != jobsTable.Name && len(d.Map.Spans) >= maxSpansForNewTable:
+		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for more than its %d spans", len(d.Map.Spans)).
+			Advise("A shared table needs none if another shared table has the same policy; see `cellstone table list`.")
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
+	table.Incarnation = d.Map.NextIncarnation(table.Name)
 	if table.Shards > 0 {
 		d.layOutShards(table, homes)
 	} else {
@@ -79,48 +85,49 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	return nil
 }
 
-// maxLedgerForNewTable leaves the rest of the directory's row for what cannot be refused: a failover adds a retired copy to
-// each span, and a backfill an incoming copy. A ledger that does not fit deposes the directory each time it is saved.
-const maxLedgerForNewTable = kv.MaxValueSize * 2 / 5
+// maxSpansForNewTable leaves room for what cannot be refused. A failover adds a retired copy to each span, and a backfill an
+// incoming copy, and the whole map must still fit in one message.
+const maxSpansForNewTable = 5000
 
-// standbySize is about what a standby adds to the row, as measured in a fleet of 27 cells.
-const standbySize = 45
-
-// storedSize returns about how many bytes the ledger's row takes, once the spans of new tables have their standbys.
-func (l ledger) storedSize() int {
-	text, _ := json.Marshal(l) // It is plain data.
-	size := len(snappy.Encode(nil, text))
-	for _, s := range l.spans(firstBackfill) {
-		if table, _ := l.Map.Table(s.Table); !table.NoStandby {
-			size += standbySize
-		}
-	}
-	return size
+func errTableExists(name string) error {
+	return adminapi.Errorf(adminapi.Refused, "table_exists", "table %s exists already, with another policy; see `cellstone table list`", name)
 }
 
 func (d *draft) checkTable(table fleet.Table) error {
-	switch {
-	case !tableName.MatchString(table.Name):
-		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a table's name is 1 to 63 letters, digits, '_', '.' and '-', starting with a letter or digit; %q is not", table.Name)
-	case table.Replicas != 3 && table.Replicas != 5:
-		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a table has 3 or 5 replicas, not %d", table.Replicas)
-	case table.LagLimit < 0 || table.LagLimit > 0 && table.NoStandby:
+	if err := (adminapi.TableSpec{Name: table.Name, Replicas: table.Replicas, Shards: table.Shards, Keep: adminapi.MillisOf(table.Keep)}).Check(); err != nil {
+		return err
+	}
+	if table.LagLimit < 0 || table.LagLimit > 0 && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a lag limit is above zero, and is for a table with standbys")
+	}
+	if table.WaitRemote && table.NoStandby {
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a table with no standby cannot make its writes wait for one")
+	}
+	if table.Home != "" && len(table.Regions) > 0 && !slices.Contains(table.Regions, table.Home) {
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "the home region %s is not among the table's regions, %s", table.Home, list(table.Regions))
+	}
+	named := table.Regions
+	if table.Home != "" {
+		named = append(slices.Clip(named), table.Home)
 	}
 	var regions []string
 	for _, c := range d.Map.Cells {
 		regions = append(regions, c.Region)
 	}
-	for _, region := range table.Regions {
+	for _, region := range named {
 		if !slices.Contains(regions, region) {
 			return adminapi.Errorf(adminapi.Invalid, "unknown_region", "no cell is in region %q; the regions are %s", region, list(regions))
 		}
+	}
+	if homes := d.homes(table); table.WaitRemote && len(homes) > 0 && len(d.standbys(table, homes[0])) == 0 {
+		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell could hold a standby of table %s, so every write would be refused", table.Name)
 	}
 	return nil
 }
 
 func samePolicy(a, b fleet.Table) bool {
-	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && a.Shards == b.Shards && slices.Equal(a.Regions, b.Regions)
+	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && a.Shards == b.Shards && a.Keep == b.Keep &&
+		a.Feed.Retention == b.Feed.Retention && a.Home == b.Home && a.WaitRemote == b.WaitRemote && slices.Equal(a.Regions, b.Regions)
 }
 
 // layOut gives each home a share by its size, in one span for each of its standbys.
@@ -147,7 +154,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 
 // addSpan completes a span that has only its bounds, and adds it to the map.
 func (d *draft) addSpan(table fleet.Table, s fleet.Span, home string, withStandby bool) {
-	s.Table = table.Name
+	s.Table, s.Incarnation = table.Name, table.Incarnation
 	s.Home = d.newCopy(s, home)
 	s.AwaitsStandby = table.LagLimit > 0
 	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall

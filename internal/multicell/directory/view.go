@@ -31,7 +31,12 @@ type view struct {
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
 
 	reached map[fleet.StreamID]peak
+<<<<<<< HEAD
 	known   map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	written shardWrites
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A peak is the highest watermark that a stream has reported.
@@ -43,7 +48,14 @@ type peak struct {
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
+<<<<<<< HEAD
 		reached: map[fleet.StreamID]peak{}, known: map[string]*fleet.Map{},
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		reached: map[fleet.StreamID]peak{},
+		cells:   map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
+=======
+		reached: map[fleet.StreamID]peak{}, written: shardWrites{},
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
@@ -59,6 +71,7 @@ func (v *view) since(earlier ...fleet.Reading) (elapsed time.Duration, known boo
 // A sighting is a cell's report, indexed.
 type sighting struct {
 	at      time.Duration
+	digest  fleet.Digest
 	spans   map[fleet.SpanID]fleet.SpanReport
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
@@ -78,7 +91,7 @@ type sighting struct {
 
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
-	s.uptime = r.Uptime
+	s.uptime, s.digest = r.Uptime, r.Digest
 	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell) && r.RoundTrip < SlowPollPatience
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 )
 
 // That version did not record a forgetting, and kept a vouch among the confirmed cells.
@@ -56,7 +56,7 @@ func TestAReplacedDirectoryConfirmsNoCellThatItDoesNotKnow(t *testing.T) {
 		c.down = true
 	}
 	w.run(5 * time.Second) // No report of theirs is still on its way.
-	w.restore(kv.Item{})
+	w.restore(actortest.Rows{})
 	w.addCell("south-1", 1)
 	w.run(10 * time.Second)
 	if !w.current.record.Value.warm() {

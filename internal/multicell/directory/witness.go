@@ -104,9 +104,8 @@ func (h holdings) mostAtOnce() (most int) {
 // manager says so. A cell that knows of something else may have kept another record in place of the directory's.
 func (d *Directory) store(t *actor.Task, cellName string) (run uint64, stored bool) {
 	told := d.digest()
-	r, err := d.ask(t, cellName, fleet.MethodTell, d.Map(), actor.Timeout)
-	since := d.digests[max(0, slices.Index(d.digests, told)):]
-	return r.Run, err == nil && slices.Contains(since, r.Digest)
+	r, err := d.tell(t, cellName, actor.Timeout)
+	return r.Run, err == nil && d.history.IsNoOlder(r.Digest, told)
 }
 
 // needsWitness reports whether a fence or an adoption must wait until two cells have stored it. It need not in a fleet of two,

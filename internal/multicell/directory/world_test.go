@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 )
 
 const (
@@ -29,15 +30,18 @@ type world struct {
 	now       time.Duration
 	pending   []delivery
 
-	row     kv.Item // The directory's one row.
+	rows    actortest.Rows // The directory's.
 	boot    cell.Boot
 	voters  []Voter // Besides the leader.
 	leader  *actor.Task
 	current *Directory // Nil while there is none.
 	stored  *fleet.Map // By the last leader.
 
-	cells []*modelCell
-	jobs  bool
+	traffic map[string]int // By cell: the bytes of the directory's calls to it.
+
+	cells     []*modelCell
+	jobs      bool
+	unchecked bool // A benchmark has no time for the invariants.
 }
 
 type delivery struct {
@@ -46,7 +50,7 @@ type delivery struct {
 }
 
 func newWorld(backfill uint64, failf func(string, ...any)) *world {
-	w := &world{failf: failf, rand: rand.New(rand.NewPCG(backfill, 1)), boot: 1, now: time.Hour}
+	w := &world{failf: failf, rand: rand.New(rand.NewPCG(backfill, 1)), traffic: map[string]int{}, boot: 1, now: time.Hour}
 	w.scheduler = actor.NewScheduler(w)
 	w.elect()
 	return w
@@ -86,10 +90,10 @@ func (w *world) restart() {
 }
 
 // restore restarts the directory from an old disk, or an empty one.
-func (w *world) restore(old kv.Item) {
+func (w *world) restore(old actortest.Rows) {
 	w.halt()
 	w.run(2 * hop)
-	w.row = old
+	w.rows = old
 	w.restart()
 }
 
@@ -140,6 +144,7 @@ func (w *world) Ranges(string, keyspace.TableID, func([]keyspace.Bounds)) {
 
 // Exec carries the directory's own commands, and everybody's calls to it.
 func (w *world) Exec(to string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
+	w.traffic[to] += cmd.Size()
 	answered := false
 	answer := func(r kv.Result) {
 		if !answered {
@@ -152,7 +157,7 @@ func (w *world) Exec(to string, cmd kv.Command, timeout time.Duration, done func
 	w.after(hop, func() {
 		switch c := w.cell(to); {
 		case !cmd.IsInternal():
-			reply(w.touchRow(cmd.Ops[0]))
+			reply(w.rows.Exec(cmd, w.wall()))
 		case to == fleet.DirectoryCell && w.current != nil:
 			methods := w.current.Methods()
 			w.leader.Go(func(t *actor.Task) { reply(methods.Serve(t, &cmd)) })
@@ -160,16 +165,6 @@ func (w *world) Exec(to string, cmd kv.Command, timeout time.Duration, done func
 			reply(c.methods().Serve(nil, &cmd))
 		}
 	})
-}
-
-func (w *world) touchRow(op kv.Op) kv.Result {
-	if op.Kind == kv.Put {
-		if op.If.Version != w.row.Version {
-			return kv.Result{Code: kv.ConditionFailed}
-		}
-		w.row = kv.Item{Found: true, Value: op.Value, Version: max(w.wall(), w.row.Version+1)}
-	}
-	return kv.Result{Items: []kv.Item{w.row}}
 }
 
 // An errand is an operator's call, which may still be running.
@@ -196,6 +191,9 @@ func perform[Reply any](w *world, method string, request any) (Reply, error) {
 
 // checkOneHome is the point of it all.
 func (w *world) checkOneHome() {
+	if w.unchecked {
+		return
+	}
 	var serving []fleet.Span
 	for _, c := range w.cells {
 		for _, s := range c.homes {
@@ -213,7 +211,9 @@ func (w *world) checkOneHome() {
 }
 
 func (w *world) checkMap(m *fleet.Map) {
-	w.stored = m
+	if w.stored = m; w.unchecked {
+		return
+	}
 	streams := map[[2]string]fleet.StreamID{}
 	for _, table := range w.stored.Tables {
 		var next keyspace.Position

@@ -16,7 +16,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -52,6 +52,7 @@ type Config struct {
 	Stored func(serial uint64, m *fleet.Map)
 }
 
+<<<<<<< HEAD
 const stateFormat = 1
 
 type state struct {
@@ -72,10 +73,30 @@ type state struct {
 	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.
 }
 
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+const stateFormat = 1
+
+type state struct {
+	Serial uint64    `json:"serial"`
+	Map    fleet.Map `json:"map"`
+
+	// Strays are kept until the map has retired copies for them. See fleet.Span.Strands. AwaitsCutFrom keeps others for a while.
+	Strays []fleet.Span `json:"strays,omitempty"`
+
+	// LoneHomes become Strays once their copies are no longer standbys. See lonehomes.go.
+	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
+
+	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
+
+	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.
+}
+
+=======
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 // A Manager lasts for as long as its record is its own.
 type Manager struct {
 	config   Config
-	record   *actor.Record[state]
+	record   *actor.LoggedRecord[state, stateChanges]
 	learning actor.Turnstile
 	started  time.Duration
 	run      uint64 // See fleet.Report.Run.
@@ -88,10 +109,11 @@ type Manager struct {
 	trustSeen time.Duration
 
 	// These follow the record.
-	serial uint64
-	fleet  *fleet.Map
-	digest fleet.Digest
-	spans  []fleet.Span // Those with a copy here.
+	serial  uint64
+	fleet   *fleet.Map
+	digest  fleet.Digest
+	history mapsync.History
+	spans   []fleet.Span // Those with a copy here.
 
 	warmth warmth
 	marks  marks
@@ -108,7 +130,7 @@ type Manager struct {
 // Open claims the cell's record.
 func Open(t *actor.Task, config Config) (*Manager, error) {
 	run := config.Rand.Uint64()
-	record, err := actor.Claim[state](t, config.Name, cell.GroupTable, "{fleet}map", stateFormat, run)
+	record, err := actor.ClaimLogged[state](t, config.Name, cell.GroupTable, "{fleet}map", stateFormat, run)
 	if err != nil {
 		return nil, err
 	}
@@ -138,8 +160,12 @@ func (e *Manager) Methods() actor.Methods {
 		fleet.MethodSalvage:  actor.Typed(e.salvage),
 		fleet.MethodCompare:  actor.Typed(e.compare),
 
+		fleet.MethodTellDelta:   actor.Typed(e.tellDelta),
+		mapsync.MethodFetch:     e.history.FetchMethod(func() uint64 { return e.serial }),
 		fleet.MethodRenewDirect: actor.Typed(e.renewDirect),
 		fleet.MethodRenewVia:    actor.Typed(e.renewVia),
+
+		fleet.MethodSalvageShard: actor.Typed(e.salvageShard),
 	}
 }
 
@@ -176,12 +202,20 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 		return nil
 	}
 	merged := e.fleet.Merge(m)
-	if merged.Digest() == e.digest {
+	if e.history.Present().Next(merged).Digest == e.digest {
 		return nil
 	}
 	loneHomes, replaced := e.reviewLoneHomes(merged)
+<<<<<<< HEAD
 	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced, e.lastCopies(merged)), func(old fleet.Span) bool {
 		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced), func(old fleet.Span) bool {
+		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
+=======
+	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced), func(old fleet.Span) bool {
+		return merged.HasDropped(old.Table, old.Incarnation) || !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			return s.Strands(old) || s.AwaitsCutFrom(old)
 		})
 	})
@@ -206,7 +240,8 @@ func (e *Manager) store(t *actor.Task, next state) error {
 
 func (e *Manager) adopt() {
 	e.serial, e.fleet = e.record.Value.Serial, new(e.record.Value.Map)
-	e.digest, e.spans = e.fleet.Digest(), nil
+	e.history.Add(e.fleet)
+	e.digest, e.spans = e.history.Present().Digest, nil
 	for _, s := range e.fleet.Spans {
 		s, _ = s.SetAside(e.record.Value.Strays) // At once, or the copy would be deleted, or overwritten.
 		if e.is(e.config.Name, e.config.CellID) && !s.Disowns(e.config.Name, e.config.CellID) && len(e.copiesHere(s)) > 0 {

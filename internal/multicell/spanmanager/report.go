@@ -17,7 +17,6 @@ import (
 type streamNews struct {
 	fleet.StreamReport
 	askedAt time.Duration
-	serial  uint64 // Of the map that it has been given.
 }
 
 // keepReporting does not wait long for an answer before it sends the next report, and still takes a late one. Across a
@@ -38,7 +37,7 @@ func (e *Manager) keepReporting(t *actor.Task) {
 		})
 		wait := overdue
 		if wasBehind {
-			wait = actor.Timeout // The report carries the whole map.
+			wait = actor.Timeout // The report may carry a whole map.
 		}
 		t.Until(wait, asking.Ended)
 		if !p.behind || wasBehind {
@@ -90,17 +89,14 @@ func (e *Manager) keepWatchingStreams(t *actor.Task) {
 	}
 }
 
-// watchStreams asks each receiver for its report, and passes on any new map.
+// watchStreams asks each receiver for its report, as of the present map.
 func (e *Manager) watchStreams(t *actor.Task) {
 	latest := map[fleet.StreamID]streamNews{}
 	actor.Each(t, stream.Into(e.fleet, e.config.Name), func(t *actor.Task, id fleet.StreamID) {
-		news, m := streamNews{askedAt: t.Now(), serial: e.serial}, e.fleet
-		if e.streams[id].serial == e.serial {
-			m = nil
-		}
+		news := streamNews{askedAt: t.Now()}
 		clocks := e.clocks.forStreamAt(stream.Address(e.config.Name, id).Position)
 		var err error
-		if news.StreamReport, err = stream.Report(t, e.config.Name, id, news.serial, m, clocks); err == nil {
+		if news.StreamReport, err = stream.Report(t, e.config.Name, id, e.serial, clocks); err == nil {
 			latest[id] = news
 		}
 	})
@@ -112,6 +108,14 @@ func (e *Manager) tell(t *actor.Task, m *fleet.Map) (fleet.Report, error) {
 		return fleet.Report{}, err
 	}
 	return e.confirmedReport(t)
+}
+
+func (e *Manager) tellDelta(t *actor.Task, delta fleet.Delta) (fleet.Report, error) {
+	told, ok := e.history.Expand(&delta)
+	if !ok {
+		return fleet.Report{}, adminapi.Errorf(adminapi.Refused, fleet.CodeUnknownBase, "%s lacks the map that these changes are for", e.config.Name)
+	}
+	return e.tell(t, told.Map)
 }
 
 func (e *Manager) poll(t *actor.Task, _ *struct{}) (fleet.Report, error) {

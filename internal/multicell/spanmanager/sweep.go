@@ -26,7 +26,7 @@ func (e *Manager) keepSweeping(t *actor.Task) {
 		ended := e.record.Value.Ended
 		t.Sleep(sweepAfter)
 		for _, id := range ended {
-			if e.finishedWith(id) && stream.Dismiss(t, e.config.Name, id, e.serial, e.fleet) == nil {
+			if e.finishedWith(id) && stream.Dismiss(t, e.config.Name, id, e.serial) == nil {
 				e.forget(t, id)
 			}
 		}

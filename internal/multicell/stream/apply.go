@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -52,25 +53,42 @@ type delivery struct {
 // newest returns the latest of the home's clocks in the delivery.
 func (d *delivery) newest() (clock kv.Timestamp) {
 	for _, s := range d.shipments {
-		clock = max(clock, s.Meta.Clock)
+		clock = max(clock, s.clock)
 	}
 	return clock
 }
 
+// A parsed is a shipment with what its delivery must know of its effects.
 type parsed struct {
 	*shipment
-	eval.Effects
+	clock        kv.Timestamp
+	firstVersion kv.Version // Zero if it changes no row.
+
+	// The positions of its rows and retry records are from lowest to highest. If it has none, lowest is the greater.
+	lowest, highest keyspace.Position
+}
+
+func summarizeEffects(s *shipment, effects *eval.Effects) *parsed {
+	p := &parsed{shipment: s, clock: effects.Meta.Clock, lowest: math.MaxUint64}
+	if len(effects.Changes) > 0 {
+		p.firstVersion = effects.Changes[0].Row.Version
+	}
+	for i := range effects.Changes {
+		p.lowest, p.highest = min(p.lowest, effects.Changes[i].Position), max(p.highest, effects.Changes[i].Position)
+	}
+	for i := range effects.Retries {
+		p.lowest, p.highest = min(p.lowest, effects.Retries[i].Position), max(p.highest, effects.Retries[i].Position)
+	}
+	return p
 }
 
 // apply returns once a stored segment is in the standby's ranges.
 func (r *receiver) apply(t *actor.Task, shipments []shipment) {
 	all := make([]*parsed, len(shipments))
 	for i := range shipments {
-		all[i] = r.parse(t, &shipments[i], shipments[i].effects)
+		all[i] = r.parse(t, &shipments[i])
 		if table := shipments[i].bounds.Table; r.layout[table] == nil {
-			for _, piece := range t.Pieces(r.receiverSet.config.Cell, keyspace.Whole(table)) {
-				r.layout.add(table, piece.First)
-			}
+			r.loadLayout(t, keyspace.Whole(table))
 		}
 	}
 	markComplete(all, r.record.Value.Complete)
@@ -82,42 +100,56 @@ func (r *receiver) apply(t *actor.Task, shipments []shipment) {
 			continue
 		}
 		r.deliverAll(t, all[delivered:i], 0)
-		if effects := r.readSpilled(t, s.spill); effects != nil {
-			r.deliverAll(t, []*parsed{r.parse(t, s.shipment, effects)}, 0)
+		whole := *s.shipment
+		if whole.effects = r.readSpilled(t, s.spill); whole.effects != nil {
+			r.deliverAll(t, []*parsed{r.parse(t, &whole)}, 0)
 		}
 		delivered = i + 1
 	}
 	r.deliverAll(t, all[delivered:], 0)
 }
 
+// loadLayout learns where the ranges within some bounds start, and that one starts just beyond them.
+func (r *receiver) loadLayout(t *actor.Task, bounds keyspace.Bounds) {
+	for _, piece := range t.Pieces(r.cell, bounds) {
+		r.layout.add(bounds.Table, piece.First)
+	}
+	r.layout.add(bounds.Table, bounds.Last+1)
+}
+
 // parse decodes a shipment's effects. If they cannot be read, it never returns.
-func (r *receiver) parse(t *actor.Task, s *shipment, effects []byte) *parsed {
-	p := &parsed{shipment: s}
-	if err := p.Parse(effects); err != nil {
+func (r *receiver) parse(t *actor.Task, s *shipment) *parsed {
+	if err := r.scratch.Parse(s.effects); err != nil {
 		r.log.Error("a shipment cannot be read, so the stream stops here", "error", err)
 		t.Sleep(actor.Forever)
 	}
-	return p
+	return summarizeEffects(s, &r.scratch)
 }
 
 // markComplete lowers each shipment's time to below the versions of all that come
 // after it, for a range shows its readers that time as its watermark.
 func markComplete(segment []*parsed, complete kv.Timestamp) {
 	for _, s := range slices.Backward(segment) {
-		if s.at = min(s.at, complete); !s.page && len(s.Changes) > 0 {
-			complete = min(complete, s.Changes[0].Row.Version-1)
+		if s.at = min(s.at, complete); !s.page && s.firstVersion != 0 {
+			complete = min(complete, s.firstVersion-1)
 		}
 	}
 }
 
 // deliverAll delivers what shipments hold from a position on.
 func (r *receiver) deliverAll(t *actor.Task, shipments []*parsed, from keyspace.Position) {
+	type destination struct {
+		bounds keyspace.Bounds
+		epoch  fleet.Epoch
+	}
 	var deliveries []*delivery
+	indexes := map[destination]int{}
 	for _, s := range shipments {
 		for p, more := max(from, s.bounds.First), from <= s.bounds.Last; more; {
 			bounds := r.layout.stretch(s.bounds.Table, p)
-			i := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.bounds == bounds && d.epoch == s.epoch })
-			if i < 0 {
+			i, begun := indexes[destination{bounds, s.epoch}]
+			if !begun {
+				indexes[destination{bounds, s.epoch}] = len(deliveries)
 				i, deliveries = len(deliveries), append(deliveries, &delivery{bounds: bounds, epoch: s.epoch})
 			}
 			deliveries[i].shipments = append(deliveries[i].shipments, s)
@@ -134,10 +166,14 @@ func (r *receiver) deliver(t *actor.Task, d *delivery) {
 	target, covered := d.bounds, d.bounds
 	target.First = max(target.First, first.bounds.First)
 	for rest := d.shipments; len(rest) > 0; {
-		var part []byte
-		if part, rest = encodePart(rest, d.bounds); len(part) > 0 {
-			covered.Last = min(covered.Last, r.send(t, d, target, part))
+		var parts []part
+		for len(rest) > 0 && len(parts) < r.pace.burden.partsAtOnce() {
+			var next part
+			if next, rest = encodePart(rest, d.bounds); len(next.shipments) > 0 {
+				parts = append(parts, next)
+			}
 		}
+		covered.Last = min(covered.Last, r.sendAll(t, d, target, parts))
 	}
 	if covered.Last < d.bounds.Last {
 		r.layout.add(d.bounds.Table, covered.Last+1)
@@ -145,25 +181,63 @@ func (r *receiver) deliver(t *actor.Task, d *delivery) {
 		for _, s := range d.shipments {
 			narrowed := *s.shipment
 			narrowed.bounds.Last = min(narrowed.bounds.Last, d.bounds.Last)
-			beyond = append(beyond, &parsed{&narrowed, s.Effects})
+			beyond = append(beyond, new(*s))
+			beyond[len(beyond)-1].shipment = &narrowed
 		}
 		r.deliverAll(t, beyond, covered.Last+1)
 	}
 }
 
+// A part is some of a delivery, encoded.
+type part struct {
+	shipments []byte
+	last      uint64 // The number of the last.
+}
+
+// sendAll is send for several parts, which go together at first. Each names the one before, so a range takes none too soon.
+func (r *receiver) sendAll(t *actor.Task, d *delivery, target keyspace.Bounds, parts []part) keyspace.Position {
+	covered, done := d.bounds.Last, 0
+	if len(parts) > 1 {
+		after, left := r.lastApplied(d, target), len(parts)
+		for i, p := range parts {
+			before := after
+			t.Go(func(t *actor.Task) {
+				if answer, err := r.sendOnce(t, d, target, p.shipments, before); err == nil && answer.Done && i >= done {
+					r.receipts.add(receipt{bounds: answer.Bounds, epoch: d.epoch, number: answer.Number, newest: d.newest()})
+					covered, done = min(covered, answer.Bounds.Last), i+1
+				}
+				left--
+			})
+			after = max(after, p.last)
+		}
+		t.Until(actor.Forever, func() bool { return left == 0 })
+	}
+	for _, p := range parts[done:] {
+		covered = min(covered, r.send(t, d, target, p.shipments))
+	}
+	return covered
+}
+
+// lastApplied returns the number that the first range of a target is known to have.
+func (r *receiver) lastApplied(d *delivery, target keyspace.Bounds) uint64 {
+	return max(eval.Joined, r.receipts.highest(d.epoch, at(target.Table, target.First)).number)
+}
+
+func (r *receiver) sendOnce(t *actor.Task, d *delivery, target keyspace.Bounds, part []byte, after uint64) (answer eval.Applied, err error) {
+	apply := eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id, After: after, Needed: r.mustFinishSegment()}
+	apply.Seals = slices.ContainsFunc(d.shipments, func(s *parsed) bool { return s.seals && s.bounds.Contains(target.Table, target.First) })
+	_, err = eval.ParseAnswer(t.Exec(r.receiverSet.config.Cell, eval.Control{Apply: &apply}.Command(target, part), actor.Timeout), &answer)
+	r.pace.burden.crowded = r.pace.burden.crowded || answer.Crowded
+	return answer, err
+}
+
 // send tries until a part is applied or its copy has been given up. It returns
 // the last position that this has dealt with.
 func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part []byte) keyspace.Position {
-	after := r.receipts.highest(d.epoch, at(target.Table, target.First)).number
-	apply := eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id, After: max(after, eval.Joined)}
+	after := r.lastApplied(d, target)
 	warnAt := t.Now() + fleet.StallAfter
 	for ; ; t.Sleep(retryAfter) {
-		apply.Needed = r.mustFinishSegment()
-		cmd := eval.Control{Apply: &apply}.Command(target, part)
-		var answer eval.Applied
-		_, err := eval.ParseAnswer(t.Exec(r.receiverSet.config.Cell, cmd, actor.Timeout), &answer)
-		r.pace.crowded = r.pace.crowded || answer.Crowded
-		r.pace.burden.crowded = r.pace.burden.crowded || answer.Crowded
+		answer, err := r.sendOnce(t, d, target, part, after)
 		if err == nil && answer.Done {
 			r.receipts.add(receipt{bounds: answer.Bounds, epoch: d.epoch, number: answer.Number, newest: d.newest()})
 		}
@@ -171,11 +245,14 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 			return answer.Bounds.Last
 		}
 		if gone, ok := r.receiverSet.abandoned(target, r.record.Value.Serial); ok {
+			if r.worker != nil {
+				r.worker.skipped = true
+			}
 			return min(gone, d.bounds.Last)
 		}
 		// A follower is retired only after its stream has let go of it, unless it has gone back to before it followed.
 		retired := answer.Role.Mode == eval.Retired
-		if err == nil && (retired || r.lacks(answer, d.epoch, max(after, eval.Joined))) {
+		if err == nil && (retired || r.lacks(answer, d.epoch, after)) {
 			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: d.epoch, Kind: copyHasGap})
 			return answer.Bounds.Last
 		}
@@ -195,11 +272,13 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 }
 
 // encodePart encodes what the first shipments hold within bounds.
-func encodePart(shipments []*parsed, bounds keyspace.Bounds) (part []byte, rest []*parsed) {
+func encodePart(shipments []*parsed, bounds keyspace.Bounds) (p part, rest []*parsed) {
 	var share eval.Effects
+	var narrowed []byte
 	for ; len(shipments) > 0; shipments = shipments[1:] {
 		s := shipments[0]
 		within := keyspace.Bounds{Table: bounds.Table, First: max(bounds.First, s.bounds.First), Last: min(bounds.Last, s.bounds.Last)}
+<<<<<<< HEAD
 		share.Meta = eval.Meta{Clock: s.Meta.Clock, Time: s.Meta.Clock, Window: eval.Window{Forgotten: s.Meta.Window.Forgotten}}
 		share.Meta.Span.LastWrite = s.Meta.LastJobChange(bounds.Table)
 		share.Changes, share.Retries = share.Changes[:0], share.Retries[:0]
@@ -215,13 +294,40 @@ func encodePart(shipments []*parsed, bounds keyspace.Bounds) (part []byte, rest 
 		}
 		// Even an empty page says which request IDs its home has forgotten.
 		if !s.page && len(share.Changes)+len(share.Retries) == 0 {
-			continue
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		share.Meta = eval.Meta{Clock: s.Meta.Clock, Time: s.Meta.Clock, Window: eval.Window{Forgotten: s.Meta.Window.Forgotten}}
+		share.Changes, share.Retries = share.Changes[:0], share.Retries[:0]
+		for _, c := range s.Changes {
+			if !c.Superseded && within.Contains(within.Table, c.Position) {
+				share.Changes = append(share.Changes, c)
+			}
 		}
-		longer := eval.AppendShipment(part, s.number, s.at, &share)
-		if len(part) > 0 && len(longer) > maxApply {
+		for _, retry := range s.Retries {
+			if within.Contains(within.Table, retry.Position) {
+				share.Retries = append(share.Retries, retry)
+			}
+		}
+		// Even an empty page says which request IDs its home has forgotten.
+		if !s.page && len(share.Changes)+len(share.Retries) == 0 {
+=======
+		effects := s.effects
+		switch {
+		case !s.page && (s.lowest > s.highest || s.lowest > within.Last || s.highest < within.First):
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+			continue
+		case s.lowest < within.First || s.highest > within.Last:
+			_ = share.Parse(s.effects) // It has been parsed before.
+			if share.KeepForFollower(within); !s.page && len(share.Changes)+len(share.Retries) == 0 {
+				continue
+			}
+			narrowed = eval.AppendEffects(narrowed[:0], &share)
+			effects = narrowed
+		}
+		longer := eval.AppendEncodedShipment(p.shipments, s.number, s.at, effects)
+		if len(p.shipments) > 0 && len(longer) > maxApply {
 			break
 		}
-		part = longer
+		p = part{shipments: longer, last: s.number}
 	}
-	return part, shipments
+	return p, shipments
 }

@@ -20,6 +20,13 @@ const (
 type burden struct {
 	crowded bool   // A range of the standby has said so, since the last segment.
 	began   moment // Of the segment that is being stored and applied, if there is one.
+	rate    int    // The bytes of entries a second at which the last segment was; see note.
+
+	round time.Duration // What a small write took just before that segment's parts, or zero.
+
+	// saturated says that every segment for divideAfter has left entries behind, for want of room.
+	saturated bool
+	fullSince moment
 
 	carefulUntil, yieldUntil time.Duration
 }
@@ -28,6 +35,10 @@ type burden struct {
 func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	crowded, slow := b.crowded, took > slowSegment
 	b.crowded, b.began = false, moment{}
+	// A segment of any size waits for three rounds: its receipts, its head and its shipments. If those counted, slow rounds
+	// would keep the segments small, and small segments would keep the rate low.
+	fixed := min(3*b.round, took/2)
+	b.rate, b.round = int(float64(entryBytes(shipments))/max(took-fixed, time.Millisecond).Seconds()), 0
 	if crowded && (slow || b.careful(now)) { // Segments that are quick only because it is careful are no reason to stop.
 		b.carefulUntil = now + carefulFor
 	}
@@ -36,10 +47,24 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	}
 }
 
-// careful reports whether backfills must wait for the standby to store their pages; see mayPage. They also must while
+// noteCut is told whether a segment had to leave entries behind that it could otherwise have taken.
+func (b *burden) noteCut(full bool, now time.Duration) {
+	if !full || !b.fullSince.known {
+		b.fullSince = moment{at: now, known: full}
+	}
+	b.saturated = now-b.fullSince.at >= divideAfter
+}
+
+// careful reports whether backfills must give up their lead; see leastForBackfill. They also must while
 // a segment is slow, for only its end will show whether the standby is crowded.
 func (b *burden) careful(now time.Duration) bool {
 	return now < b.carefulUntil || b.began.known && now-b.began.at > slowSegment
+}
+
+// partsAtOnce returns how many parts of a segment may be on their way to one range. A client's write can wait behind them all.
+func (b *burden) partsAtOnce() int {
+	const most, ratePerPart = 8, 2 << 20
+	return min(most, 1+b.rate/ratePerPart)
 }
 
 // yield returns how much longer the home should hold back its adopted traffic.

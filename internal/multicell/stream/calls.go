@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/backfill"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -21,7 +22,13 @@ const (
 	methodVerify  = "verify"
 	methodCompare = "compare"
 	methodReopen  = "reopen"
+<<<<<<< HEAD
 	methodShipped = "shipped"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	methodWork    = "work"
+	methodWatch   = "watch"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	methodCheckHistory = "check-seen-writes"
 )
@@ -29,25 +36,41 @@ const (
 // Methods returns what the ReceiverSet's receivers serve.
 func (d *ReceiverSet) Methods() actor.Methods {
 	return actor.Methods{
-		methodReport:  actor.Typed(d.report),
-		methodRelease: actor.Typed(d.release),
-		methodDismiss: actor.Typed(d.dismiss),
+		backfill.Method: d.backfiller.Serve(),
+		methodWork:      actor.Typed(d.serveWorker),
+		methodWatch:     actor.Typed(d.serveWatch),
+
+		methodReport:  withMap(d, d.report),
+		methodRelease: withMap(d, d.release),
+		methodDismiss: withMap(d, d.dismiss),
 		methodWake:    actor.Typed(d.wake),
 		methodFresh:   actor.Typed(d.fresh),
-		methodVerify:  actor.Typed(d.verify),
+		methodVerify:  withMap(d, d.verify),
 		methodCompare: actor.Typed(d.compare),
 		methodReopen:  actor.Typed(d.reopen),
 		methodShipped: actor.Typed(d.shipped),
 
-		methodCheckHistory: actor.Typed(d.checkHistory),
+		methodCheckHistory: withMap(d, d.checkHistory),
 	}
+}
+
+// withMap makes a method that first waits until the node has the caller's map, or a later one.
+func withMap[Reply any](d *ReceiverSet, serve func(*actor.Task, request) (Reply, error)) actor.Method {
+	return actor.Typed(func(t *actor.Task, req request) (none Reply, _ error) {
+		if d.serial < req.Serial {
+			d.config.AskForMap()
+		}
+		if !t.Until(actor.Timeout, func() bool { return d.serial >= req.Serial }) {
+			return none, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the receiver's node has yet to get the fleet's map")
+		}
+		return serve(t, req)
+	})
 }
 
 type request struct {
 	Stream fleet.StreamID `json:"stream"`
 
-	Serial uint64     `json:"serial,omitempty"`
-	Map    *fleet.Map `json:"map,omitempty"`
+	Serial uint64 `json:"serial,omitempty"` // The receiver first waits for this map.
 
 	Clocks fleet.Readings `json:"clocks,omitempty"`
 
@@ -63,19 +86,18 @@ type request struct {
 	FirstWrites []kv.Version  `json:"first_writes,omitempty"`
 }
 
-// Report asks a stream's receiver how far it has come. If m is not nil, the
-// receiver also learns of it. It will leave marks on the clocks that have been read.
-func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, clocks fleet.Readings) (fleet.StreamReport, error) {
-	return actor.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Map: m, Clocks: clocks}, time.Second)
+// Report asks a stream's receiver how far it has come. It will leave marks on the clocks that have been read.
+func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, clocks fleet.Readings) (fleet.StreamReport, error) {
+	return actor.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Clocks: clocks}, time.Second)
 }
 
 func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, error) {
-	d.Follow(req.Serial, req.Map)
 	if p := d.post(req.Stream); p != nil {
 		p.witnesses.hear(req.Clocks, t.Now())
 		p.witnesses.freezes = t.Freezes()
 	}
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
+		r.auditFenced(t)
 		// A receiver that has been replaced would take its successor's work for a loss. And one that was frozen with its
 		// clock learns that only from its peers, so without this round trip it would understate its lag.
 		if err := r.record.Confirm(t); err != nil {
@@ -92,11 +114,23 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 			if !d.keeps(p.Bounds.Table, p.Bounds.First) || !d.keeps(p.Bounds.Table, p.Bounds.Last) {
 				continue
 			}
-			report.Members = append(report.Members, fleet.MemberReport{
-				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: p.backfilled(), Lost: p.Lost,
+			m := r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First)
+			share, left := m.backfillProgress(p.Backfilling, t.Now())
+			reported := fleet.MemberReport{
+				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: share, TimeLeft: left, Lost: p.Lost,
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
+<<<<<<< HEAD
 				CountedIn: r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First).countedIn(),
 			})
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+			})
+=======
+			}
+			if m != nil {
+				reported.Audited = m.audited
+			}
+			report.Members = append(report.Members, reported)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 		return report, nil
 	})
@@ -104,12 +138,11 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 
 // Release returns once a stream has let go of the copies that a map no longer
 // gives it, and will never write to them again. It says where they were cut.
-func Release(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map) ([]End, error) {
-	return actor.Call[[]End](t, Address(cell, id), methodRelease, request{Stream: id, Serial: serial, Map: m}, actor.Timeout)
+func Release(t *actor.Task, cell string, id fleet.StreamID, serial uint64) ([]End, error) {
+	return actor.Call[[]End](t, Address(cell, id), methodRelease, request{Stream: id, Serial: serial}, actor.Timeout)
 }
 
 func (d *ReceiverSet) release(t *actor.Task, req request) ([]End, error) {
-	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) ([]End, error) {
 		if !t.Until(actor.Timeout, func() bool { return r.applied.Serial >= req.Serial }) {
 			return nil, errBusy
@@ -142,49 +175,53 @@ var (
 
 // Dismiss deletes the rows of a stream that a map no longer has, and with them
 // all that Release could tell.
-func Dismiss(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map) error {
-	_, err := actor.Call[struct{}](t, Address(cell, id), methodDismiss, request{Stream: id, Serial: serial, Map: m}, actor.Timeout)
+func Dismiss(t *actor.Task, cell string, id fleet.StreamID, serial uint64) error {
+	_, err := actor.Call[struct{}](t, Address(cell, id), methodDismiss, request{Stream: id, Serial: serial}, actor.Timeout)
 	return err
 }
 
 func (d *ReceiverSet) dismiss(t *actor.Task, req request) (none struct{}, err error) {
-	d.Follow(req.Serial, req.Map)
 	if d.Review(); d.posts[req.Stream] != nil {
 		return none, errBusy
 	}
-	record, err := d.claim(t, req.Stream)
+	own, err := d.claim(t, tag(req.Stream))
 	if err != nil {
 		return none, err
 	}
-	if err := deleteSlots(t, record, req.Stream); err != nil {
+	if err := deleteSlots(t, own.record, req.Stream); err != nil {
 		return none, err
 	}
-	if err := record.Beside(t, deleteLandmarkRows(req.Stream, record.Value)...); err != nil {
+	if err := own.record.Beside(t, deleteTableRows(req.Stream, own.record.Value)...); err != nil {
 		return none, err
 	}
-	// The head does not count the parts of a segment that was half stored, so more are deleted than it has.
-	const spare = kv.MaxOps - 1
-	deletes, err := deleteParts(t, record, req.Stream, 0, max(record.Value.Parts, spare), spare)
-	if err != nil {
-		return none, err
+	for slot := 1; slot <= own.record.Value.PartitionSlots; slot++ {
+		partition, err := d.claim(t, partitionTag(req.Stream, slot))
+		if err == nil {
+			err = partition.delete(t)
+		}
+		if err != nil {
+			return none, err
+		}
 	}
-	return none, record.Delete(t, deletes...)
+	return none, own.delete(t)
 }
 
 // Verify checks every range of a span's follower, and of its home, for data that it has lost. It fails if there is any,
 // if a range does not answer, or if the follower does not have all that the frozen home has written.
-func Verify(t *actor.Task, s fleet.Span, f fleet.Follower, serial uint64, m *fleet.Map) error {
-	req := request{Stream: f.Stream, Serial: serial, Map: m, Copy: f.Table, Epoch: s.Epoch, Position: s.First, Frozen: s.Revision}
+func Verify(t *actor.Task, s fleet.Span, f fleet.Follower, serial uint64) error {
+	req := request{Stream: f.Stream, Serial: serial, Copy: f.Table, Epoch: s.Epoch, Position: s.First, Frozen: s.Revision}
 	_, err := actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodVerify, req, actor.Timeout)
 	return err
 }
 
 func (d *ReceiverSet) verify(t *actor.Task, req request) (struct{}, error) {
-	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
 		began := t.Now()
 		r.rouse(t)
 		m := r.memberAt(req.Epoch, req.Copy, req.Position)
+		if m != nil {
+			m.unwatchForCall(t.Now())
+		}
 		complete := func() bool { return m.comparedSince(began) && m.hasAllOf(req.Frozen) }
 		if m == nil || !r.audit(t, m.applied) || !t.Until(actor.Timeout, complete) {
 			return none, errBusy
@@ -244,7 +281,7 @@ func (d *ReceiverSet) fresh(t *actor.Task, req request) (Freshness, error) {
 				held, audited = r.auditPiece(t, m.applied, at(req.Copy, req.Position))
 			}
 		})
-		err := r.record.Confirm(t)
+		err := r.confirm(t)
 		t.Until(actor.Forever, auditing.Ended)
 		if err != nil {
 			return Freshness{}, err

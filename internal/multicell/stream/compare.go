@@ -53,6 +53,7 @@ func (r *receiver) isAhead(t *actor.Task, req request) (ahead, answered bool) {
 	if !m.Standby && !m.joined() {
 		return false, true // It is still empty.
 	}
+	m.unwatchForCall(t.Now())
 	// The feeds are copied, because one that is divided meanwhile goes beyond what its other half has been sent.
 	var feeds []feed
 	for _, f := range m.feeds {

@@ -12,7 +12,7 @@ import (
 // entry returns a shipment that is stamped at one time, and has writes from another.
 func entry(first, at kv.Timestamp) *parsed {
 	effects := eval.Effects{Meta: eval.Meta{Clock: at}, Changes: []eval.Change{{Key: []byte("k"), Row: eval.Row{Version: first}}}}
-	return &parsed{&shipment{at: at, effects: eval.AppendEffects(nil, &effects)}, effects}
+	return summarizeEffects(&shipment{at: at, effects: eval.AppendEffects(nil, &effects)}, &effects)
 }
 
 // Two of the home's ranges write at once, so their entries' versions interleave.
@@ -38,17 +38,17 @@ func TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting(t *testing.T) 
 		feeds:    []*feed{{closed: 35, waiting: []shipment{*entry(28, 35).shipment}}, {closed: 30}},
 	}
 	var next head
-	(&receiver{members: []*member{first}}).cut(&next)
+	(&receiver{members: []*member{first}}).cut(&next, 0)
 
 	second := &member{progress: first.progress, feeds: []*feed{{closed: 30}, {closed: 40}}}
 	successor := &receiver{members: []*member{second}}
-	successor.cut(&next)
+	successor.cut(&next, 0)
 	if next.Complete != 27 {
 		t.Errorf("the stream is complete to %d without the write of version 28", next.Complete)
 	}
 
 	second.feeds[0] = &feed{closed: 40, waiting: []shipment{*entry(28, 35).shipment}}
-	successor.cut(&next)
+	successor.cut(&next, 0)
 	if next.Complete != 40 {
 		t.Errorf("the stream is complete only to %d, though it has every write up to 40", next.Complete)
 	}
@@ -85,7 +85,7 @@ func TestNoWatermarkPassesAWriteWheneverItsReceiverIsReplaced(t *testing.T) {
 				f.closed = logs[i][j].shipment.at
 				f.waiting = append(f.waiting, *logs[i][j].shipment)
 			}
-			for _, s := range (&receiver{members: []*member{m}}).cut(&next) {
+			for _, s := range (&receiver{members: []*member{m}}).cut(&next, 0) {
 				taken, _ := (&feed{waiting: []shipment{s}}).nextEntry()
 				lacking[taken.From]--
 			}

@@ -27,14 +27,14 @@ import (
 //     number has gone back. A range with a number that the head has not given out shows that the head has.
 //
 // Every pull compares the first two marks, and every delivery the third. A range with no deliveries is audited: when a
-// receiver starts, at intervals, before it is read, and before a move. Across a move, eval.Assign.Handover takes over.
+// receiver starts, at intervals, before it is read, and before a move or a promotion. Across a move, eval.Assign.Handover takes over.
 //
 // Any loss breaks the stream, and the directory has the standbys backfilled again. A copy with a gap serves no reads and
 // has no cut-off meanwhile. A home that has lost writes stays closed, until an operator fails it over or adopts its copy.
 
-// auditEvery is how long a range that nobody reads, writes or moves may have a gap unnoticed. It is twice the interval
+// AuditEvery is how long a range that nobody reads, writes or moves may have a gap unnoticed. It is twice the interval
 // of a stream at rest, to add little to the work of an idle cell.
-const auditEvery = 2 * restInterval
+const AuditEvery = 2 * restInterval
 
 // A loss is a part of a copy at which one end of the stream has been found to have gone back.
 type loss struct {
@@ -133,14 +133,34 @@ func (r *receiver) hasUnsavedLosses() bool { return !slices.Equal(r.losses, r.ap
 // forgetFormerMembers drops the receipts, landmarks and losses of copies that have left the stream. It keeps the
 // first two of a standby that has yet to be checked. Followed is the serial of the map that the members follow.
 func (r *receiver) forgetFormerMembers(followed uint64) {
+	if followed == r.forgotAt && r.receiverSet.serial == followed {
+		return
+	}
+	if r.receiverSet.serial == followed {
+		r.forgotAt = followed
+	}
 	current := func(epoch fleet.Epoch, bounds keyspace.Bounds) bool {
 		return slices.ContainsFunc(r.members, func(m *member) bool { return m.Epoch == epoch && m.Bounds.Overlaps(bounds) })
 	}
+<<<<<<< HEAD
 	former := func(rc receipt) bool {
 		return !current(rc.epoch, rc.bounds) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
 	}
 	r.receipts = slices.DeleteFunc(r.receipts, former)
 	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, former)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
+	r.receipts = slices.DeleteFunc(r.receipts, former)
+	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, func(rc receipt) bool {
+		return former(rc) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
+	})
+=======
+	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
+	r.receipts.forget(former)
+	r.landmarks.byRange.forget(func(rc receipt) bool {
+		return former(rc) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
+	})
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
 }
 
@@ -248,22 +268,41 @@ func (r *receiver) doubtIncomingCopies() {
 // comparedSince reports whether every range of the member's home has been compared since a moment.
 func (m *member) comparedSince(since time.Duration) bool {
 	stale := func(f *feed) bool { return !f.compared.known || f.compared.at < since }
-	return len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, stale)
+	return len(m.feeds) > 0 && len(m.watches) == 0 && !slices.ContainsFunc(m.feeds, stale)
 }
 
 // hasAllOf reports whether the member has applied all that its home wrote before it was frozen in a revision.
 func (m *member) hasAllOf(frozen fleet.Revision) bool {
 	lacking := func(f *feed) bool { return f.frozenIn != frozen || f.frozenLast > m.applied.Through }
-	return len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, lacking)
+	return len(m.feeds) > 0 && len(m.watches) == 0 && !slices.ContainsFunc(m.feeds, lacking)
 }
 
 func (r *receiver) keepAuditing(t *actor.Task, m *member) {
 	for {
-		t.Sleep(auditEvery)
+		t.Sleep(untilMultipleOf(t, AuditEvery))
 		if m.applied.joined() {
 			r.audit(t, m.applied)
 		}
 	}
+}
+
+// auditFenced audits the copies that a failover is about to promote. It waits only briefly for ranges that do not answer.
+func (r *receiver) auditFenced(t *actor.Task) {
+	const patience = 250 * time.Millisecond
+	var audits []*actor.Task
+	for _, m := range r.members {
+		s, _ := r.receiverSet.fleet.Span(m.Span)
+		if s.Phase != fleet.Fenced || !m.Standby || m.audited == s.Revision || m.auditing != nil && !m.auditing.Ended() {
+			continue
+		}
+		m.auditing = m.task.Go(func(t *actor.Task) {
+			if r.audit(t, m.applied) {
+				m.audited = s.Revision
+			}
+		})
+		audits = append(audits, m.auditing)
+	}
+	t.Until(patience, func() bool { return !slices.ContainsFunc(audits, func(a *actor.Task) bool { return !a.Ended() }) })
 }
 
 // audit checks every range of a copy against its receipt. It reports whether they all answered, and if the copy has yet

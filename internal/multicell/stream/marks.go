@@ -77,7 +77,7 @@ func (r *receiver) mark(t *actor.Task, next *head) {
 	}
 	moment := r.fresh.at
 	for _, m := range r.members {
-		if m.joined() && !m.Lost && (len(m.feeds) == 0 || slices.ContainsFunc(m.feeds, func(f *feed) bool { return !f.fresh.known })) {
+		if m.joined() && !m.Lost && (m.ranges() == 0 || slices.ContainsFunc(slices.Collect(m.sources), func(f *feed) bool { return !f.fresh.known })) {
 			moment = min(moment, m.admitted)
 		}
 	}

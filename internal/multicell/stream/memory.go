@@ -26,7 +26,7 @@ import (
 // A hard limit alone could deadlock: memory could be full of later entries, while the watermark waits for an entry that
 // does not fit. So a receiver has an overdraft for the entries that hold its watermark back, once it has taken everything
 // before them. The overdraft is a quarter of its part, or one entry if that is more. When it is full, the receiver
-// spills those entries to make room for the next; see spill.go. The overdraft, one page of each backfill, and the segment
+// spills those entries to make room for the next; see spill.go. The overdraft and the segment
 // that it is applying are all that a receiver holds beyond its part. See journal/511-limits-for-the-whole-node.md.
 
 // overdraftDivisor gives a receiver's overdraft as a fraction of its part. It was not tuned: with the default limit it
@@ -55,7 +55,7 @@ type memberFeed struct {
 }
 
 // held returns the memory that the feed's entries take, and that its pulls have reserved.
-func (f *feed) held() int { return f.size - f.exempt + f.reserved }
+func (f *feed) held() int { return f.size + f.reserved }
 
 // feedsOldestFirst returns every feed, beginning with the one that is furthest behind.
 func (r *receiver) feedsOldestFirst() (feeds []memberFeed) {
@@ -76,7 +76,6 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 	plan.overdraftLimit = part / overdraftDivisor
 	plan.overdraftUsed = r.overdraftWaiting()
 	r.held = 0
-	exemptPages(feeds)
 	behind := 0
 	for _, f := range feeds {
 		if f.nextSize > 0 {
@@ -94,26 +93,17 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 			plan.node -= other.held
 		}
 	}
+	for _, w := range r.receiverSet.workers {
+		if w.receiver != r {
+			plan.node -= w.held
+		}
+	}
 	plan.node -= r.held
 	return plan
 }
 
 // memoryPart returns each receiver's part of the node's limit.
-func (d *ReceiverSet) memoryPart() int { return d.config.Memory / max(1, len(d.posts)) }
-
-// exemptPages leaves one waiting page of each backfill out of the count. A page waits for the watermark, which may be far
-// behind it, so it must not take the room of the entries that would move the watermark.
-func exemptPages(feeds []memberFeed) {
-	exempted := map[*member]bool{}
-	for _, f := range feeds {
-		f.exempt = 0
-		i := slices.IndexFunc(f.waiting, func(s shipment) bool { return s.page })
-		if i >= 0 && !exempted[f.member] {
-			f.exempt = len(f.waiting[i].effects)
-			exempted[f.member] = true
-		}
-	}
-}
+func (d *ReceiverSet) memoryPart() int { return d.config.Memory / max(1, len(d.posts)+len(d.workers)) }
 
 var errOverItsPart = errors.New("the stream is stalled, and holds memory that other streams need")
 
@@ -204,28 +194,14 @@ func (r *receiver) overdraftWaiting() (size int) {
 	return size
 }
 
-// hasRoomForPage reports whether a feed may ask for the next page of its member's backfill.
-func (p *memoryPlan) hasRoomForPage(f memberFeed) bool {
-	return p.anyRoom(f.feed) >= f.member.pageReservation()
-}
-
-// pageReservation returns the memory to set aside for the next page of a member's backfill.
-//
-// A backfill may always have one page beyond the limit, so that page reserves nothing. If it did, the pages that were only
-// asked for could leave no room for entries. A home sends a page only after the entries before it, so the backfills
-// would then wait for ever behind streams that fetch one entry in each round trip.
-func (m *member) pageReservation() int {
-	if len(m.pages) == 0 {
-		return 0
-	}
-	return eval.MaxPageSize
-}
-
-// buffered returns the bytes of the entries and pages that have been received, and are not yet in a segment.
+// buffered returns the bytes of the entries that have been received, and are not yet in a segment.
 func (r *receiver) buffered() (size int) {
 	for _, m := range r.members {
 		for _, f := range m.feeds {
 			size += f.size
+		}
+		for _, p := range m.partitions {
+			size += p.buffered
 		}
 	}
 	return size

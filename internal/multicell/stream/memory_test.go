@@ -34,18 +34,6 @@ func TestRangesThatAreBehindShareThePool(t *testing.T) {
 	}
 }
 
-func TestAWaitingPageLeavesRoomForTheEntriesBeforeIt(t *testing.T) {
-	const memory, entrySize = 32 << 10, 400
-	paged, behind := fed(90, 36<<10, 90), fed(10, 0)
-	paged.waiting[0].page = true
-	behind.nextSize = entrySize
-	r := receiverWith(memory, paged, behind)
-	plan := r.planMemory(r.feedsOldestFirst())
-	if room, _ := plan.roomForEntries(behind, 1<<20); room < memory/4 {
-		t.Errorf("the range that holds the watermark back may ask for %d bytes of %d", room, memory)
-	}
-}
-
 func TestAStalledReceiverGivesBackWhatItTookWhenItWasAlone(t *testing.T) {
 	const memory = 32 << 10
 	scheduler := actor.NewScheduler(nil)

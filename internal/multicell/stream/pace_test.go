@@ -19,114 +19,57 @@ func TestAStandbyCatchesUpSlowlyWhileItsHomeIsOverloaded(t *testing.T) {
 	}
 }
 
-func TestABackfillSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
-	p, had := newPace(), 0
-	pages := func(n int, crowded bool) int {
-		for range n {
-			p.crowded = p.crowded || crowded
-			p.notePage(had)
-		}
-		return p.page
+func TestAnOverloadedHomeOfOneRangeIsCopiedAsFastAsOneOfSix(t *testing.T) {
+	perRound := func(ranges int) int {
+		p := newPace()
+		p.noteRanges(ranges)
+		p.note(0, 100*time.Millisecond, true, true)
+		return ranges * p.limit
 	}
-	if calm, crowded, again := pages(40, false), pages(6, true), pages(40, false); calm != maxLimit || crowded != minPage || again != maxLimit {
-		t.Errorf("pages were of %d bytes, %d when crowded, and then %d", calm, crowded, again)
+	if one, six := perRound(1), perRound(6); one != six {
+		t.Errorf("a round of pulls fetches %d bytes from one range, and %d from six", one, six)
 	}
-	pages(6, true)
-	for i, want := range []int{minPage, 200 << 10, 400 << 10, 400 << 10} {
-		if p.live, had = 100<<10, i*patientPages/2; pages(1, true) != want {
-			t.Errorf("after 100 KiB of entries, page %d was of %d bytes", had, p.page)
+}
+
+func TestABackfillsLeastPaceRisesToFourTimesItsSpansUnlessTheStandbyIsBurdened(t *testing.T) {
+	const written = 100 << 10
+	p := newPace()
+	for i, want := range []int{0, 2 * written, 4 * written, 4 * written} {
+		if age := time.Duration(i) * patience / 2; p.leastForBackfill(written, age) != want {
+			t.Errorf("after %v, the least pace is %d", age, p.leastForBackfill(written, age))
 		}
+	}
+	p.burden.crowded = true
+	p.burden.note(nil, time.Second, 0)
+	p.noteSegment(time.Second)
+	if least := p.leastForBackfill(written, patience); least != written {
+		t.Errorf("a standby with slow disks must take %d bytes a second, for %d of entries", least, written)
 	}
 }
 
 func TestSlowCellsAreNotTakenForANarrowLink(t *testing.T) {
 	const took, ranges = 1500 * time.Millisecond, 16
 	for name, tc := range map[string]struct {
-		home, own   time.Duration
-		limit, page int
+		home, own time.Duration
+		limit     int
 	}{
-		"a narrow link":  {5 * time.Millisecond, 10 * time.Millisecond, minLimit, minPage},
-		"a slow home":    {700 * time.Millisecond, 10 * time.Millisecond, maxLimit, 8 * minPage},
-		"a slow standby": {5 * time.Millisecond, 1200 * time.Millisecond, maxLimit, 7 * minPage},
+		"a narrow link":  {5 * time.Millisecond, 10 * time.Millisecond, minLimit},
+		"a slow home":    {700 * time.Millisecond, 10 * time.Millisecond, maxLimit},
+		"a slow standby": {5 * time.Millisecond, 1200 * time.Millisecond, maxLimit},
 	} {
 		p, limit := newPace(), 0
 		for now := took; now < time.Minute; now += took {
-			p.homeRound, p.crowded = tc.home, true
+			p.homeRound = tc.home
 			p.noteSegment(tc.own)
-			link := linkPlan{window: p.window.size(now-took, p.period()), feeds: ranges, behind: ranges}
-			limit = link.limit(&feed{nextSize: 100}, &p, false)
+			link := linkPlan{window: p.window(now - took), feeds: ranges, behind: ranges}
+			limit = link.limit(&feed{nextSize: 100}, &p)
 			for range ranges {
-				p.window.note(now-took, now, p.period(), limit)
+				p.received.AddAnswer(now-took, now, p.period(), limit)
 			}
 			p.note(now-took, now, true, false)
-			p.notePage(0)
 		}
-		if limit != tc.limit || p.page != tc.page {
-			t.Errorf("with %s, answers are of %d bytes and pages of %d", name, limit, p.page)
-		}
-	}
-}
-
-func TestASlowStandbyIsSentNoLargerPagesUnlessTheyAreRarer(t *testing.T) {
-	const every = pageEvery / 2
-	p := newPace()
-	for now := every; now < time.Minute; now += every {
-		p.crowded = true
-		p.noteSegment(time.Second)
-		p.note(now-every, now, false, false)
-		p.notePage(0)
-	}
-	if p.page != minPage {
-		t.Errorf("pages are of %d bytes", p.page)
-	}
-}
-
-func TestBackfillsIntoACellWhoseClientsSufferTakeTurnsWithOnePage(t *testing.T) {
-	const now = time.Minute
-	backfill := func(askedAt time.Duration) *member {
-		m := &member{nextPage: new(backfillPlace), pageAskedAt: askedAt, feeds: []*feed{{closed: 1}}}
-		m.Backfilling = m.nextPage
-		return m
-	}
-	first, second, silent := backfill(2), backfill(3), backfill(1)
-	silent.feeds, silent.pages = []*feed{{closed: 1}, {}}, []page{{}} // No segment will take its page.
-	r := &receiver{pace: newPace(), members: []*member{first, second, silent}}
-	expect := func(when string, at time.Duration, wantFirst, wantSecond bool) {
-		t.Helper()
-		if a, b := r.mayPage(first, at), r.mayPage(second, at); a != wantFirst || b != wantSecond {
-			t.Errorf("%s, the first may ask: %v, and the second: %v", when, a, b)
-		}
-	}
-	expect("at ease", now, true, true)
-	r.pace.burden.carefulUntil = now + carefulFor
-	expect("with no page", now, true, false)
-	first.paging, first.pageAskedAt = true, now
-	expect("with a page on its way", now, false, false)
-	first.paging, first.pages = false, []page{{}}
-	expect("with a page waiting", now+carefulFor/2, false, false)
-	expect("at ease again", now+carefulFor, true, true)
-	r.pace.burden.began = moment{at: now + carefulFor, known: true}
-	expect("behind a quick segment", now+carefulFor+slowSegment/2, true, true)
-	expect("behind a slow one", now+carefulFor+2*slowSegment, false, false)
-	first.pages = nil
-	expect("with that page in a segment", now, false, true)
-}
-
-// Each segment holds a page, and the entries that were written while the last was being stored.
-func TestABackfillDoesNotOutgrowAStandbyWithSlowDisks(t *testing.T) {
-	const stored, written = 700 << 10, 200 << 10 // Bytes a second.
-	p, now, took := newPace(), time.Duration(0), time.Duration(0)
-	for pages := 1; pages <= 2*patientPages; pages++ {
-		live := int(written * took.Seconds())
-		took = time.Duration(p.page+live) * time.Second / stored
-		now += took
-		p.live, p.crowded, p.burden.crowded = live, true, true
-		p.burden.note(nil, took, now)
-		p.noteSegment(took)
-		p.note(now-time.Millisecond, now, false, false)
-		p.notePage(pages)
-		if took > 2*pageEvery || pages > patientPages && p.page < live {
-			t.Fatalf("segment %d took %v, and the next page has %d bytes for %d of entries", pages, took, p.page, live)
+		if limit != tc.limit {
+			t.Errorf("with %s, answers are of %d bytes", name, limit)
 		}
 	}
 }
@@ -196,7 +139,7 @@ func TestTheFirstPullsOfManyRangesTogetherFitInTheWindow(t *testing.T) {
 	fetched := 0
 	for f := new(feed); link.hasRoomFor(f); {
 		room := link.room(f, memory)
-		link.free -= f.expectedSize(room, link.limit(f, &p, false))
+		link.free -= f.expectedSize(room, link.limit(f, &p))
 		fetched += room
 	}
 	if fetched > baseWindow {

@@ -16,13 +16,12 @@ type receipt struct {
 	epoch  fleet.Epoch
 	number uint64       // Each range has applied this shipment, or a later one.
 	newest kv.Timestamp // No range has a write from an entry of the home's with a later clock.
+
+	changed bool // See rangeTable. It is not stored.
 }
 
 // receipts are sorted by table, epoch and position. Those of one epoch never overlap.
 type receipts []receipt
-
-// maxStoredReceipts keeps the receipts within a third of the row that holds the head.
-const maxStoredReceipts = 6000
 
 // at returns the bounds of a single position.
 func at(table keyspace.TableID, p keyspace.Position) keyspace.Bounds {
@@ -76,33 +75,7 @@ func (rs *receipts) add(r receipt) {
 	*rs = slices.Replace(*rs, first, end, replacement...)
 }
 
-// coarser merges neighboring receipts in pairs. The result claims less, and is still true.
-func (rs receipts) coarser() (merged receipts) {
-	for i := 0; i < len(rs); i++ {
-		r := rs[i]
-		if i+1 < len(rs) && rs[i+1].epoch == r.epoch && rs[i+1].bounds.Table == r.bounds.Table {
-			i++
-			r.number = min(r.number, rs[i].number)
-			if r.bounds.Last+1 != rs[i].bounds.First {
-				r.number = 0 // The ranges between the two have had no shipment.
-			}
-			r.newest = max(r.newest, rs[i].newest)
-			r.bounds.Last = rs[i].bounds.Last
-		}
-		merged = append(merged, r)
-	}
-	return merged
-}
-
-func (rs receipts) encode() []byte {
-	for before := len(rs) + 1; len(rs) > maxStoredReceipts && len(rs) < before; {
-		before = len(rs)
-		rs = rs.coarser()
-	}
-	return rs.encodeAll()
-}
-
-func (rs receipts) encodeAll() (b []byte) {
+func (rs receipts) encode() (b []byte) {
 	for _, r := range rs {
 		b = codec.AppendWord(codec.AppendWord(codec.AppendUint(b, r.bounds.Table), r.bounds.First), r.bounds.Last)
 		b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, r.epoch), r.number), r.newest)

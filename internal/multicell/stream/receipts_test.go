@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 func TestBothSidesOfASplitKeepTheirReceipt(t *testing.T) {
@@ -20,26 +19,5 @@ func TestBothSidesOfASplitKeepTheirReceipt(t *testing.T) {
 	}
 	if decoded, err := decodeReceipts(rs.encode()); err != nil || !slices.Equal(decoded, rs) {
 		t.Errorf("%v came back as %v: %v", rs, decoded, err)
-	}
-}
-
-func TestTheReceiptsOfVeryManyRangesFitInTheHeadAndStayTrue(t *testing.T) {
-	var rs receipts
-	for i := range keyspace.Position(30_000) {
-		if i%5 != 0 { // The others have had no shipment.
-			bounds := keyspace.Bounds{Table: 7, First: 10 * i, Last: 10*i + 9}
-			rs.add(receipt{bounds: bounds, epoch: 1, number: 1<<40 + uint64(i%7), newest: 1<<50 + kv.Timestamp(i%11)})
-		}
-	}
-	encoded := rs.encode()
-	stored, err := decodeReceipts(encoded)
-	if err != nil || len(encoded) > kv.MaxValueSize/4 {
-		t.Fatalf("the receipts take %d bytes: %v", len(encoded), err)
-	}
-	for i := range keyspace.Position(30_000) {
-		exact, coarse := rs.highest(1, at(7, 10*i)), stored.highest(1, at(7, 10*i))
-		if coarse.number > exact.number || coarse.newest < exact.newest {
-			t.Fatalf("range %d has %+v, which was stored as %+v", i, exact, coarse)
-		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/backfill"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -23,13 +24,26 @@ type Config struct {
 	Rand     *rand.Rand
 	Logger   *slog.Logger
 
+	Thresholds
+
+	// BackfillRate bounds the bytes a second of all the backfills into the cell. Zero goes by the number of Nodes.
+	BackfillRate int
+	Nodes        func() int
+
 	// SavedMap is the map that an earlier run of the node saved, or nil. It says which receivers
 	// to start until the span manager gives a map. It never changes a stream's members.
 	SavedMap *fleet.Map
 
+	// AskForMap has the node ask its span manager for the map now. It must not wait.
+	AskForMap func()
+
 	// Leads reports whether this node leads a position of fleet.StreamTable.
 	Leads func(keyspace.Position) bool
 }
+
+// Thresholds take the place of defaultWatchFrom and defaultPartitionRanges, so that a small simulation can have watches
+// and partitions.
+type Thresholds struct{ WatchFrom, PartitionRanges int }
 
 // A ReceiverSet runs the receivers that belong on one node.
 type ReceiverSet struct {
@@ -39,6 +53,11 @@ type ReceiverSet struct {
 	fleet  *fleet.Map
 	posts  map[fleet.StreamID]*post
 
+	watchers   map[uint64]*watcher // Of the streams that come from this cell.
+	nodeCount  int                 // See nodes.
+	countedAt  time.Duration
+	workers    map[uint64]*worker
+	backfiller *backfill.Worker
 	lacksSpace map[fleet.StreamID]bool // See space.go.
 }
 
@@ -54,8 +73,15 @@ const callKeeps = 10 * time.Second
 // NewReceiverSet returns a ReceiverSet whose receivers are children of t.
 func NewReceiverSet(t *actor.Task, config Config) *ReceiverSet {
 	config.Memory = cmp.Or(config.Memory, defaultMemory)
+	config.WatchFrom = cmp.Or(config.WatchFrom, defaultWatchFrom)
+	config.PartitionRanges = cmp.Or(config.PartitionRanges, defaultPartitionRanges)
 	m := cmp.Or(config.SavedMap, new(fleet.Map))
-	return &ReceiverSet{config: config, task: t, fleet: m, posts: map[fleet.StreamID]*post{}, lacksSpace: map[fleet.StreamID]bool{}}
+	return &ReceiverSet{
+		config: config, task: t, fleet: m, posts: map[fleet.StreamID]*post{}, lacksSpace: map[fleet.StreamID]bool{},
+		watchers:   map[uint64]*watcher{},
+		workers:    map[uint64]*worker{},
+		backfiller: backfill.NewWorker(t, config.Cell, config.Memory/backfillMemoryDivisor, config.Rand),
+	}
 }
 
 // Follow gives the ReceiverSet a map that the cell's span manager has stored.
@@ -93,6 +119,14 @@ func Into(m *fleet.Map, cell string) (ids []fleet.StreamID) {
 	return slices.Compact(ids)
 }
 
+// nodes returns Config.Nodes as of the last second.
+func (d *ReceiverSet) nodes(now time.Duration) int {
+	if d.nodeCount == 0 || now-d.countedAt > time.Second {
+		d.nodeCount, d.countedAt = max(1, d.config.Nodes()), now
+	}
+	return d.nodeCount
+}
+
 func (d *ReceiverSet) leads(id fleet.StreamID) bool {
 	return d.config.Leads(Address(d.config.Cell, id).Position)
 }
@@ -123,7 +157,7 @@ func (d *ReceiverSet) wanted(id fleet.StreamID) (members []progress) {
 			p.Relieved = p.Standby && s.Relieved()
 			p.replaces = f.Replaces
 			if f.Backfill {
-				p.Backfilling = &backfillPlace{From: s.First}
+				p.Backfilling = new(backfillState)
 			}
 			members = append(members, p)
 		}

@@ -18,10 +18,13 @@ func (r *receiver) keepComparing(t *actor.Task) {
 	for {
 		if justBroke() {
 			r.brokeAt = moment{at: t.Now(), known: true}
+			for _, m := range r.members {
+				m.unwatch()
+			}
 		}
 		for _, f := range r.feedsOldestFirst() {
-			pulled := len(f.inFlight) > 0 || t.Now()-f.askedAt < 2*restInterval
-			if f.comparing == 0 && (f.uncompared || r.broken || !pulled && !f.member.Lost) {
+			pulled := len(f.inFlight) > 0 || f.urgent && t.Now()-f.heardAt < 2*restInterval || t.Now()-f.askedAt < 2*restInterval
+			if f.comparing == 0 && f.watch == nil && (f.uncompared || r.broken || !pulled && !f.member.Lost) {
 				r.startComparison(t, f.member, f.feed)
 			}
 		}
@@ -47,6 +50,8 @@ func AskToCompare(t *actor.Task, s fleet.Span, f fleet.Follower) {
 func (d *ReceiverSet) reopen(t *actor.Task, req request) (struct{}, error) {
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
 		if m := r.memberAt(req.Epoch, req.Copy, req.Position); m != nil {
+			m.unwatch()
+			m.partitionFailed = len(m.partitions) > 0
 			for _, f := range m.feeds {
 				if f.comparing < maxComparing {
 					r.startComparison(m.task, m, f)
@@ -66,7 +71,7 @@ func (d *ReceiverSet) reopen(t *actor.Task, req request) (struct{}, error) {
 
 // isUnplaced reports whether the member is an incoming copy that has had nothing, and can take nothing yet. That lasts if
 // its cell has no room for it.
-func (m *member) isUnplaced() bool { return !m.Standby && !m.joined() && len(m.feeds) == 0 }
+func (m *member) isUnplaced() bool { return !m.Standby && !m.joined() && m.ranges() == 0 }
 
 // excuse is the comparison of an unplaced member, which has no feed to make one. It tells each range that it has nothing.
 func (r *receiver) excuse(t *actor.Task, m *member) {
@@ -111,7 +116,7 @@ func (r *receiver) startComparison(t *actor.Task, m *member, f *feed) {
 func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) (uncompared bool) {
 	// A receiver that has been replaced does not know how far the copy has come, and must open no range.
 	leadership := f.leadership
-	if r.record.Confirm(t) != nil {
+	if r.confirm(t) != nil {
 		return false
 	}
 	askedAt := t.Now()
@@ -119,7 +124,7 @@ func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) (uncompared bo
 	p.Landmarks = r.landmarks.of(m, f.bounds.First)
 	p.Harmless = m.Standby && f.ahead && r.homeHasEveryWrite()
 	answer, ready := r.sendComparison(t, p)
-	if !ready || !slices.Contains(m.feeds, f) {
+	if !ready || f.dropped {
 		return false
 	}
 	r.compare(t, m, f, p, &answer, askedAt)

@@ -16,16 +16,15 @@ type Finding struct {
 }
 
 // CheckHistory compares an Unchecked retired copy with what its home had sent to it. Its stream must have released it.
-func CheckHistory(t *actor.Task, s fleet.Span, r fleet.RetiredCopy, serial uint64, m *fleet.Map) (Finding, error) {
+func CheckHistory(t *actor.Task, s fleet.Span, r fleet.RetiredCopy, serial uint64) (Finding, error) {
 	req := request{
-		Stream: r.Unchecked, Serial: serial, Map: m, Copy: r.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last,
+		Stream: r.Unchecked, Serial: serial, Copy: r.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last,
 		History: r.History, FirstWrites: r.FirstWrites,
 	}
 	return actor.Call[Finding](t, Address(r.Cell, r.Unchecked), methodCheckHistory, req, actor.Timeout)
 }
 
 func (d *ReceiverSet) checkHistory(t *actor.Task, req request) (Finding, error) {
-	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (Finding, error) { return r.checkHistory(req), nil })
 }
 

@@ -53,6 +53,15 @@ func (s *seenWrites) add(write receipt) {
 	s.latest = append(s.latest, write)
 }
 
+func (s *seenWrites) addEncoded(latest []byte, forgotten kv.Version) error {
+	writes, err := decodeReceipts(latest)
+	for _, write := range writes {
+		s.add(write)
+	}
+	s.forgotten = max(s.forgotten, forgotten)
+	return err
+}
+
 func (s *seenWrites) has(version kv.Version) bool {
 	return slices.ContainsFunc(s.latest, func(write receipt) bool { return write.newest == version })
 }

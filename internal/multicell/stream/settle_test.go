@@ -17,7 +17,7 @@ func TestACopyThatIsLostDuringASegmentStillCountsInTheLag(t *testing.T) {
 	}
 	healthy, lost := currentAsOf(5*time.Second), currentAsOf(time.Second)
 	r := &receiver{witnesses: new(witnesses),
-		receiverSet: new(ReceiverSet), log: slog.New(slog.DiscardHandler), record: new(actor.Record[head]),
+		receiverSet: new(ReceiverSet), log: slog.New(slog.DiscardHandler), rows: rows{record: new(actor.Record[head])},
 		members: []*member{healthy, lost},
 	}
 	segment := head{Watermark: 100, Members: []progress{healthy.progress, lost.progress}}

@@ -16,14 +16,15 @@ func TestALargeShipmentIsAppliedByItself(t *testing.T) {
 	whole := keyspace.Whole(7)
 	sized := func(size int) *parsed {
 		change := eval.Change{Key: []byte("k"), Row: eval.Row{Value: make([]byte, size)}}
-		return &parsed{&shipment{bounds: whole}, eval.Effects{Changes: []eval.Change{change}}}
+		effects := &eval.Effects{Changes: []eval.Change{change}}
+		return summarizeEffects(&shipment{bounds: whole, effects: eval.AppendEffects(nil, effects)}, effects)
 	}
 	const largest = eval.MaxEntrySize - 1000
 	parts := 0
 	for rest := []*parsed{sized(maxApply / 3), sized(maxApply / 3), sized(largest), sized(1)}; len(rest) > 0; parts++ {
-		var part []byte
-		if part, rest = encodePart(rest, whole); len(part) > eval.MaxEntrySize {
-			t.Errorf("a part has %d bytes, more than an entry", len(part))
+		var p part
+		if p, rest = encodePart(rest, whole); len(p.shipments) > eval.MaxEntrySize {
+			t.Errorf("a part has %d bytes, more than an entry", len(p.shipments))
 		}
 	}
 	if parts != 3 {
@@ -68,20 +69,20 @@ func TestASegmentOfAnySizeCanBeStoredReadBackAndReplaced(t *testing.T) {
 	defer scheduler.Close()
 	task := scheduler.Go(func(task *actor.Task) {
 		receiverSet := NewReceiverSet(task, Config{Rand: rand.New(rand.NewPCG(1, 2))})
-		record, err := receiverSet.claim(task, 1)
-		r := &receiver{receiverSet: receiverSet, id: 1, record: record}
+		own, err := receiverSet.claim(task, tag(1))
+		r := &receiver{receiverSet: receiverSet, id: 1, rows: own}
 		if err == nil {
-			err = r.storeSegment(task, &head{Segment: 1}, shipments)
+			err = r.storeSegment(task, &head{Segment: 1}, encodeSegment(shipments))
 		}
 		if err != nil {
 			t.Errorf("storing the segment: %v", err)
 			return
 		}
-		loaded, err := r.loadSegment(task)
+		loaded, err := r.rows.load(task, 2)
 		if err != nil || len(loaded) != len(shipments) || !bytes.Equal(loaded[0].effects, effects) {
 			t.Errorf("%d of %d shipments were read back: %v", len(loaded), len(shipments), err)
 		}
-		r.applied = record.Value
+		r.applied = own.record.Value
 		if err := r.storeSegment(task, &head{Segment: 2}, nil); err != nil || len(world) != 1 {
 			t.Errorf("the next segment left %d rows: %v", len(world), err)
 		}

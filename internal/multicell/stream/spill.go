@@ -18,8 +18,8 @@ import (
 // with and without spilling. See journal/598-spilling-a-streams-entries.md.
 //
 // The rows are grouped in slots, one for each entry. A slot is reused or deleted only after the segment that has its
-// stub has been applied. A receiver that applies that segment again may therefore find other contents there, or none,
-// and then skips the entry.
+// stub has been applied, and its receipts stored. A receiver that applies that segment again may therefore find other
+// contents there, or none, and then skips the entry.
 
 // rowsPerSlot is enough for the largest entry.
 const rowsPerSlot = eval.MaxEntrySize/partSize + 1
@@ -47,6 +47,11 @@ func (r *receiver) mustSpill() bool { return r.overdraftFull && r.overdraftWaiti
 // task that cuts segments, so entries may be added to a feed meanwhile, but none is removed.
 func (r *receiver) spillOverdraft(t *actor.Task) error {
 	r.overdraftFull = false
+	if r.applied.Slots > 0 {
+		if err := r.storeReceipts(t); err != nil {
+			return err
+		}
+	}
 	used := r.slotsInUse()
 	slot := 0
 	for _, f := range r.feedsOldestFirst() {

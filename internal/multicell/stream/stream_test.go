@@ -25,7 +25,7 @@ func memberAt(through kv.Timestamp, feeds ...*feed) *member {
 
 func TestWhereASegmentIsCut(t *testing.T) {
 	lost, lostOnceBackfilled, newStandby := memberAt(1, fed(2, 1, 2)), memberAt(1, fed(2, 1, 2)), memberAt(0, fed(9, 1, 7), fed(0, 1))
-	lost.Lost, lost.Backfilling, lostOnceBackfilled.Lost, newStandby.Standby = true, new(backfillPlace), true, true
+	lost.Lost, lost.Backfilling, lostOnceBackfilled.Lost, newStandby.Standby = true, new(backfillState), true, true
 	for name, c := range map[string]struct {
 		members   []*member
 		broken    bool
@@ -48,13 +48,13 @@ func TestWhereASegmentIsCut(t *testing.T) {
 			watermark: 30, taken: []kv.Timestamp{10},
 		},
 		"when it is full, but never within one time": {
-			members:   []*member{memberAt(1, fed(90, maxSegment/2, 10, 20, 30), fed(90, maxSegment/2, 20))},
+			members:   []*member{memberAt(1, fed(90, leastSegmentLimit/2, 10, 20, 30), fed(90, leastSegmentLimit/2, 20))},
 			watermark: 20, taken: []kv.Timestamp{10, 20, 20},
 		},
 	} {
 		r, next := &receiver{members: c.members, broken: c.broken}, head{Number: 100}
 		var taken []kv.Timestamp
-		for i, s := range r.cut(&next) {
+		for i, s := range r.cut(&next, 0) {
 			if taken = append(taken, s.at); s.number != uint64(101+i) {
 				t.Errorf("%s: shipment %d has the number %d", name, i, s.number)
 			}
@@ -65,13 +65,16 @@ func TestWhereASegmentIsCut(t *testing.T) {
 	}
 }
 
-func TestABackfillIsReadyOnlyPastItsLastReading(t *testing.T) {
-	m := memberAt(0, fed(99, 1))
-	m.Backfilling, m.pages = new(backfillPlace), []page{{at: 10, readAt: 40, next: &backfillPlace{From: 5}}, {at: 20, readAt: 30}}
-	for through, want := range []bool{10: false, 20: false, 39: false, 40: true} {
-		if m.take(kv.Timestamp(through)); m.ready(m.Through) != want {
-			t.Errorf("through %d, ready is %v", through, !want)
-		}
+func TestABackfillIsReadyOnlyWithTheSegmentThatSealsIt(t *testing.T) {
+	m := memberAt(1, fed(99, 1))
+	m.Backfilling = new(backfillState)
+	r, next := &receiver{members: []*member{m}}, head{}
+	if shipments := r.cut(&next, 0); len(shipments) > 0 || m.ready(next.Watermark) {
+		t.Errorf("a copy that lacks pages is ready, or was sent %+v", shipments)
+	}
+	m.awaitsSeal = true
+	if shipments := r.cut(&next, 0); len(shipments) != 1 || !shipments[0].seals || !m.ready(next.Watermark) {
+		t.Errorf("a copy with all its pages is not ready, or was sent %+v", shipments)
 	}
 }
 

@@ -62,41 +62,21 @@ const (
 	minProbeInterval = 500 * time.Millisecond
 )
 
-// A window remembers what a stream has lately received.
-type window struct {
-	arrivals []arrival // Oldest first.
-	received int       // The sum of their sizes.
-}
-
-type arrival struct {
-	at   time.Duration
-	size int
-}
-
-// note counts an answer. One that took longer than the period counts only for what arrived within one period.
-func (w *window) note(askedAt, now, period time.Duration, size int) {
-	if took := now - askedAt; took > period {
-		size = int(float64(size) * float64(period) / float64(took))
-	}
-	w.arrivals = append(w.arrivals, arrival{at: now, size: size})
-	w.received += size
-}
-
-// size returns how many bytes may be in flight.
-func (w *window) size(now, period time.Duration) int {
-	for len(w.arrivals) > 0 && now-w.arrivals[0].at > period {
-		w.received -= w.arrivals[0].size
-		w.arrivals = w.arrivals[1:]
-	}
-	return baseWindow + w.received
+// window returns how many bytes may be in flight.
+func (p *pace) window(now time.Duration) int {
+	share := float64(p.flight(now)) / float64(p.period())
+	return baseWindow + int(share*float64(p.received.Within(now, p.period())))
 }
 
 // A linkPlan hands out a stream's window during one round of pulls.
 type linkPlan struct {
+	interval time.Duration // Until the next round.
+	clear    bool          // No answer has lately queued.
+
 	window int
 	free   int // The last pull of a round may take more than is free.
 
-	// The bounded feeds fetch only up to the horizon. Backfills are among them only on a long link.
+	// The bounded feeds fetch only up to the horizon.
 	horizon kv.Timestamp
 	bounded map[*feed]bool
 
@@ -111,7 +91,7 @@ type linkPlan struct {
 
 // planLink works out what is free at the start of a round. The feeds are in order, oldest first.
 func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
-	window := r.pace.window.size(now, r.pace.period())
+	window := r.pace.window(now)
 	horizon := r.horizon(feeds, now)
 	if horizon != noHorizon {
 		window += backlogWindow
@@ -120,6 +100,7 @@ func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
 		window = baseWindow
 	}
 	plan := linkPlan{window: window, free: window, horizon: horizon, feeds: len(feeds), early: map[*feed]bool{}, bounded: map[*feed]bool{}}
+	plan.interval, plan.clear = r.interval(now), !r.pace.latelySlow(now)
 
 	// On a long link, most ranges are behind by a few small entries. If each took an equal share of the window, little of
 	// it would be used, and it could not grow. So they ask only for what they probably have, up to the home's present.
@@ -129,11 +110,11 @@ func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
 	}
 	contended := false
 	for _, f := range feeds {
-		if longAndClear && f.behind() || horizon != noHorizon && f.member.active() && f.member.nextPage == nil {
+		if longAndClear && f.behind() || horizon != noHorizon && f.member.active() {
 			plan.bounded[f.feed] = true
 		}
 		switch {
-		case contended && f.size-f.exempt >= max(minLimit, window/len(feeds)),
+		case contended && f.size >= max(minLimit, window/len(feeds)),
 			plan.bounded[f.feed] && f.reaches(plan.horizon):
 			plan.early[f.feed] = true
 		case f.behind():
@@ -195,7 +176,7 @@ func (d *density) note(bytes int, stretch time.Duration) {
 }
 
 func (d *density) bytesIn(stretch time.Duration) int {
-	return int(min(maxWaiting, float64(d.bytes)*float64(stretch)/float64(max(time.Millisecond, d.stretch))))
+	return int(min(leastSegmentLimit, float64(d.bytes)*float64(stretch)/float64(max(time.Millisecond, d.stretch))))
 }
 
 // A stride measures how far the oldest feed has come in the last whole strideTime.
@@ -241,27 +222,32 @@ func (f *feed) written() bool { return len(f.samples) > 0 }
 
 // limit returns the bytes of entries that one pull should aim for. Ranges that are behind share the window equally,
 // unless there is a horizon.
-func (l *linkPlan) limit(f *feed, p *pace, withPage bool) int {
+func (l *linkPlan) limit(f *feed, p *pace) int {
 	share := l.window / l.feeds
 	switch {
-	case f.behind() && l.bounded[f] && !withPage:
+	case f.behind() && l.bounded[f]:
 		// An answer holds whole entries, so it falls short of its limit by about half of one.
 		share = min(l.window/slowDepth, f.wantsUpTo(l.horizon)) + f.nextSize/2
+	case f.behind() && l.clear && f.took < lateAfter && f.keepsPaceWith(l.interval) > 2*easyLimit:
+		// In a surge the window then doubles in each round trip. For a smaller load, the risk to a narrow link is not worth it.
+		share = l.window / max(1, l.behind)
 	case f.behind():
 		share = l.window / max(slowDepth, l.behind)
-	case withPage:
-		share = l.window
 	case !p.slow: // The answer is probably small. If the link has just become narrow, it must not be huge.
 		share = max(share, baseWindow, 2*f.lastSize)
 	}
-	return min(p.limit, max(minLimit, share))
+	return min(max(p.limit, min(f.keepsPaceWith(l.interval), maxLimit)), max(minLimit, share))
 }
+
+// keepsPaceWith returns the bytes in each interval with which a feed gains on its range's writes. Not even an overloaded
+// home is asked for less. That would only put its work off, and add to what a failover loses.
+func (f *feed) keepsPaceWith(interval time.Duration) int { return f.density.bytesIn(2 * interval) }
 
 // room bounds the entries that a feed may be sent before its range has answered at all. Nothing is known of that range's
 // backlog, and such a pull cannot expire. So when a receiver starts behind a narrow link, its first pulls together could
 // fetch many times the window.
 func (l *linkPlan) room(f *feed, free int) int {
-	if f.answered() {
+	if f.answered() || f.behind() {
 		return free
 	}
 	return min(free, max(1, l.window/l.feeds))
@@ -312,9 +298,10 @@ func (f *feed) expectedSize(room, limit int) int {
 //
 // A feed that is not behind expects little, so the window lets it have many pulls on their way. If the link becomes
 // narrow and they wait in its queue, each finds a backlog, and their answers together are many times the window. So a
-// late pull only learns that the feed is behind. The next ones count in full against the window, and never expire.
+// late pull only learns that the feed is behind. The next ones count in full against the window. Once that
+// has been measured on the narrow link, they never expire.
 func (f *feed) expiry(p *pace, now time.Duration) kv.Timestamp {
-	if f.behind() || !f.answered() {
+	if f.behind() && p.latelySlow(now) || !f.answered() || p.hurries(f) {
 		return 0
 	}
 	arrival := f.time.Add(now - f.heardAt + f.took) // If it travels as the last pull and its answer did.

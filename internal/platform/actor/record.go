@@ -47,20 +47,32 @@ type Record[T any] struct {
 // T must be a struct. The row has its fields, and "format". Claim fails, and writes nothing, if the stored format is later than
 // the one given, because T may lack some of those fields. So raise the format when T gains a field that must not be dropped.
 func Claim[T any](t *Task, cell string, table keyspace.TableID, key string, format int, nonce uint64) (*Record[T], error) {
-	r := &Record[T]{cell: cell, table: table, key: []byte(key), format: format, owner: codec.AppendWord(nil, nonce)}
+	r := newRecord[T](cell, table, key, format, nonce)
 	item, err := r.exec(t, kv.Op{Kind: kv.Get, Key: r.key})
 	if err != nil {
 		return nil, err
 	}
-	if r.version = item.Version; item.Found {
-		if err := r.decode(item.Value); err != nil {
-			return nil, fmt.Errorf("reading %s: %w", key, err)
-		}
+	if err := r.read(item, &r.Value); err != nil {
+		return nil, err
 	}
 	return r, r.Save(t, r.Value)
 }
 
-func (r *Record[T]) decode(row []byte) error {
+func newRecord[T any](cell string, table keyspace.TableID, key string, format int, nonce uint64) *Record[T] {
+	return &Record[T]{cell: cell, table: table, key: []byte(key), format: format, owner: codec.AppendWord(nil, nonce)}
+}
+
+// read decodes the record's row, if there is one, into each of some values.
+func (r *Record[T]) read(item kv.Item, values ...any) error {
+	if r.version = item.Version; item.Found {
+		if err := r.decode(item.Value, values); err != nil {
+			return fmt.Errorf("reading %s: %w", r.key, err)
+		}
+	}
+	return nil
+}
+
+func (r *Record[T]) decode(row []byte, values []any) error {
 	text, err := snappy.Decode(nil, row[min(len(r.owner), len(row)):])
 	if err != nil {
 		return err
@@ -74,7 +86,10 @@ func (r *Record[T]) decode(row []byte) error {
 	if stored.Format > r.format {
 		return fmt.Errorf("it has format %d, and this version reads up to %d; nothing was changed", stored.Format, r.format)
 	}
-	return json.Unmarshal(text, &r.Value)
+	for _, value := range values {
+		err = errors.Join(err, json.Unmarshal(text, value))
+	}
+	return err
 }
 
 func (r *Record[T]) encode(value T) (row []byte) {

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -62,8 +63,8 @@ type request struct {
 	Body   json.RawMessage `json:"body"`
 }
 
-type response struct {
-	Body  json.RawMessage `json:"body,omitempty"`
+type response[Body any] struct {
+	Body  Body            `json:"body"`
 	Error *adminapi.Error `json:"error,omitempty"`
 }
 
@@ -79,8 +80,17 @@ func CallCommand(to Address, method string, body any) kv.Command {
 	return kv.Internal(kv.Call, to.Table, to.Position, encode(request{Method: method, Body: encode(body)}))
 }
 
+<<<<<<< HEAD
 // CodeUnreachable is the error of a call that its actor did not answer.
 const CodeUnreachable = "unreachable"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+// MethodOf returns the name of the method that a CallCommand calls, without reading its body.
+func MethodOf(cmd *kv.Command) string {
+	name, _, _ := bytes.Cut(bytes.TrimPrefix(cmd.Ops[0].Value, []byte(`{"method":"`)), []byte(`"`))
+	return string(name)
+}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 // ParseReply decodes the result of a CallCommand.
 func ParseReply(to Address, result kv.Result, reply any) error {
@@ -91,7 +101,7 @@ func ParseReply(to Address, result kv.Result, reply any) error {
 		}
 		return adminapi.Errorf(kind, CodeUnreachable, "%s did not answer: %v", to.Cell, result.Code)
 	}
-	var r response
+	var r response[json.RawMessage]
 	err := json.Unmarshal(result.Items[0].Value, &r)
 	if err == nil && r.Error != nil {
 		return r.Error
@@ -126,11 +136,11 @@ func (ms Methods) Serve(t *Task, cmd *kv.Command) kv.Result {
 		return kv.Failure(kv.BadRequest, "there is no method %q here", req.Method)
 	}
 	reply, err := ms[req.Method](t, req.Body)
-	r := response{Body: encode(reply)}
+	r := response[any]{Body: reply}
 	if failure, ok := err.(*adminapi.Error); ok {
-		r = response{Error: failure}
+		r = response[any]{Error: failure}
 	} else if err != nil {
-		r = response{Error: adminapi.Errorf(adminapi.Unknown, "interrupted", "%v", err)}
+		r = response[any]{Error: adminapi.Errorf(adminapi.Unknown, "interrupted", "%v", err)}
 	}
 	return kv.Result{Items: []kv.Item{{Value: encode(r)}}}
 }

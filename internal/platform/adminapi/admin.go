@@ -3,7 +3,11 @@
 package adminapi
 
 import (
+	"cmp"
+
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // A NodeState is the cell's judgment of a node.
@@ -30,6 +34,7 @@ type Status struct {
 	// A cell that stands alone has none of these.
 	Directory *DirectoryStatus `json:"directory,omitempty"`
 	Streams   []StreamStatus   `json:"streams,omitempty"`
+	Backfills []BackfillStatus `json:"backfills,omitempty"`
 	Headroom  []Forecast       `json:"headroom,omitempty"`
 
 	// Spans is filled in on request. It comes from the same map as Streams, so it says which spans each stream's lag
@@ -38,6 +43,9 @@ type Status struct {
 
 	// Failovers has those of each cell's latest outage, also after a failback.
 	Failovers []FailoverRecord `json:"failovers,omitempty"`
+
+	ClosedShards []ShardStatus `json:"closed_shards,omitempty"`
+	Policy       *Policy       `json:"policy,omitempty"` // The standing order, if there is one.
 }
 
 // CellStatus sums up one cell.
@@ -96,6 +104,10 @@ type NodeStatus struct {
 	Replicas int       `json:"replicas"`
 	Leaders  int       `json:"leaders"`
 	Bytes    uint64    `json:"bytes"`
+
+	// Version is that of the program which last reported. Both are left out until one has.
+	Version   string            `json:"version,omitempty"`
+	Protocols release.Protocols `json:"protocols,omitzero"`
 
 	// Sick says why a live node is too slow to lead: "cpu", "disk" or "network". It is left out if the node is well.
 	Sick cell.Sickness `json:"sick,omitempty"`
@@ -183,18 +195,45 @@ type TableSpec struct {
 	Name     string `json:"name"`
 	Replicas int    `json:"replicas"` // 3 or 5.
 
+	// Feed is how long the table keeps its changes for consumers. Zero for no feed.
+	Feed Millis `json:"feed_ms,omitempty"`
+
 	// The rest need a fleet with a directory.
 	Regions   []string `json:"regions,omitempty"` // All its copies stay in these. Empty for any.
 	NoStandby bool     `json:"no_standby,omitempty"`
 	LagLimit  Millis   `json:"lag_limit_ms,omitempty"` // Zero for none.
+
+	Home       string `json:"home,omitempty"`        // The region of its homes. Empty for any.
+	WaitRemote bool   `json:"wait_remote,omitempty"` // Every write waits for the standby.
+
+	// Spans is SpansOwn or SpansShared. If it is empty, the directory chooses.
+	Spans string `json:"spans,omitempty"`
+
+	// Group is set only in lists, for a shared table. It is the name under which its spans and ranges are shown.
+	Group string `json:"group,omitempty"`
+
+	// Only the table of an inventory's carts has these. See InventorySpec.
+	Shards        int                `json:"shards,omitempty"`
+	Keep          Millis             `json:"keep_ms,omitempty"`
+	RestoredCells inventory.CellList `json:"restored_cells,omitempty"`
 }
+
+// A table has spans and ranges of its own, or shares them with the other shared tables of its policy.
+const (
+	SpansOwn    = "own"
+	SpansShared = "shared"
+)
+
+// StoredIn returns the name that a listed table's spans and ranges have.
+func (t TableSpec) StoredIn() string { return cmp.Or(t.Group, t.Name) }
 
 // MethodCheckTables fails as creating the tables would, and changes nothing.
 var MethodCheckTables = Declare[CheckTablesRequest, None]("check-tables", NeedAdmin)
 
 // A CheckTablesRequest lists tables that the caller means to create.
 type CheckTablesRequest struct {
-	Tables []TableSpec `json:"tables"`
+	Inventories []InventorySpec `json:"inventories,omitempty"`
+	Tables      []TableSpec     `json:"tables"`
 }
 
 // Usage is what one node's process has consumed since it started.

@@ -244,7 +244,7 @@ func (c Client) NewRequest(ctx context.Context, method string, request any) (*ht
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(c.Addr, c.Token)+PathPrefix+method+"?"+versionQuery, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(c.Addr, c.Token)+PathPrefix+method+"?"+versionQuery(), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -63,6 +63,8 @@ type Acceptance struct {
 	Change  string `json:"change"` // Created, updated or unchanged.
 	Home    string `json:"home"`
 	Standby string `json:"standby,omitempty"` // It has the job too. Empty if the fleet has no cell to spare.
+
+	ScaledTo *int `json:"scaled_to,omitempty"` // The count that a scaling has set, if that holds in place of the file's.
 }
 
 // What a submission changed.
@@ -125,8 +127,13 @@ type JobStatus struct {
 	Version  string   `json:"version"`            // The digest of Spec's template.
 	Updating bool     `json:"updating,omitempty"` // A rolling update has not finished.
 
+	RolledBack string `json:"rolled_back,omitempty"` // Why the last update was, if it was.
+
 	Submitter string          `json:"submitter,omitempty"` // The name of the token that submitted Spec.
 	Tables    job.TableAccess `json:"tables"`              // What the tasks that run Spec may read and write.
+
+	// ByAdmin is set if Spec uses secrets, and an admin submitted it.
+	ByAdmin bool `json:"by_admin,omitempty"`
 
 	// Restricted is set if the caller lacks some of the rights in Tables. See RestrictTo.
 	Restricted bool `json:"restricted,omitempty"`
@@ -151,10 +158,13 @@ func (s *JobStatus) RestrictTo(callers job.TableAccess) {
 	s.Spec.Command = nil
 	s.Spec.Env = nil
 	s.Spec.Files = nil
+	s.Spec.Image = ""
 	s.Reason = withoutQuotes(s.Reason)
+	s.RolledBack = withoutQuotes(s.RolledBack)
 	s.Tasks = slices.Clone(s.Tasks)
 	for i := range s.Tasks {
 		s.Tasks[i].Reason = withoutQuotes(s.Tasks[i].Reason)
+		s.Tasks[i].LastFailure = withoutQuotes(s.Tasks[i].LastFailure)
 	}
 }
 
@@ -186,6 +196,10 @@ type TaskStatus struct {
 	Healthy    bool              `json:"healthy,omitempty"`
 	HealthyFor Millis            `json:"healthy_for_ms,omitempty"`
 	Addrs      map[string]string `json:"addrs,omitempty"` // By the name of the port.
+
+	// FailedStarts counts the runs of Version in a row that failed before they had settled. LastFailure says why one did.
+	FailedStarts int    `json:"failed_starts,omitempty"`
+	LastFailure  string `json:"last_failure,omitempty"`
 }
 
 // JobRequest names a job.
@@ -275,4 +289,21 @@ type Endpoint struct {
 // Lookup asks every cell, so it needs neither the directory nor the job's home.
 func (c Client) Lookup(ctx context.Context, req LookupRequest) (Lookup, error) {
 	return MethodLookup.Call(ctx, c, req)
+}
+
+// MethodFetchImage has the node that answers fetch an image before any task needs it.
+var MethodFetchImage = Declare[ImageRequest, None]("fetch-image", NeedAdmin)
+
+// An ImageRequest names a job's image.
+type ImageRequest struct {
+	Job   string `json:"job"`
+	Image string `json:"image"`
+	Login string `json:"login,omitempty"` // The name of a secret.
+
+	By job.Delegation `json:"by"` // Whoever submitted the job chose the registry, so the login must be granted to them.
+}
+
+// ImageOf returns the request for a job's image.
+func ImageOf(spec job.Spec) ImageRequest {
+	return ImageRequest{Job: spec.Name, Image: spec.Image, Login: spec.ImageLogin, By: spec.Delegation}
 }

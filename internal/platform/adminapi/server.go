@@ -28,7 +28,7 @@ func ServeUpTo[Request, Reply any](limit int64, f func(context.Context, Request)
 		if err == nil {
 			err = DecodeRequest(body, &request)
 		}
-		if err == nil && r.URL.RawQuery != "" && r.URL.RawQuery != versionQuery {
+		if err == nil && r.URL.RawQuery != "" && !isVersionQuery(r.URL.RawQuery) {
 			err = errors.New(queryRefusal + ", and every parameter belongs in the JSON body")
 		}
 		if err != nil {

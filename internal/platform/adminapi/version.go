@@ -1,11 +1,13 @@
 package adminapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -16,13 +18,29 @@ const (
 	queryRefusal     = "its URL has a query" // What those nodes say.
 )
 
-var versionQuery = versionParameter + "=" + strconv.Itoa(wire.NodeVersion)
+// versionQuery names this process's fence, and the newest protocol that it knows.
+func versionQuery() string {
+	own := release.Own()
+	return fmt.Sprintf("%s=%d-%d", versionParameter, own.Fenced, own.Newest)
+}
+
+// isVersionQuery reports whether a query names a version, and nothing else.
+func isVersionQuery(query string) bool {
+	return strings.HasPrefix(query, versionParameter+"=") && !strings.ContainsAny(query, "&;")
+}
 
 // UpgradeAdvice ends the refusal of another version.
-const UpgradeAdvice = "All nodes of a fleet, and the cellstone command, must be of one version; see docs/upgrade.md"
+const UpgradeAdvice = "Upgrade whichever is older; see docs/upgrade.md"
 
-// VersionOf returns the version that a call names, or "" if it names none, as a user's program need not.
-func VersionOf(r *http.Request) string { return r.URL.Query().Get(versionParameter) }
+// ProtocolsOf describes a caller, unless it names no version, as a user's program need not. A number that cannot be
+// read counts as 0, which no node accepts.
+func ProtocolsOf(r *http.Request) (_ release.Protocols, named bool) {
+	version := r.URL.Query().Get(versionParameter)
+	first, last, _ := strings.Cut(version, "-")
+	fenced, _ := strconv.Atoi(first)
+	newest, _ := strconv.Atoi(cmp.Or(last, first))
+	return release.Protocols{Newest: release.Protocol(newest), Stage: release.Stage{Fenced: release.Protocol(fenced)}}, version != ""
+}
 
 // NeedsVersion reports whether a call must name its version. The others are the same in every version.
 func (r Rule) NeedsVersion() bool { return r.Internal || r.Need == NeedNode || r.Need == NeedJoin }
@@ -34,5 +52,5 @@ func explainVersion(failure *Error, addr string) *Error {
 	}
 	return &Error{Kind: Invalid, Code: wire.RejectVersion, Message: fmt.Sprintf(
 		"the node at %s runs an older version, with protocol 11 or below, and this program speaks %d; nothing was changed. %s",
-		addr, wire.NodeVersion, UpgradeAdvice)}
+		addr, release.Newest, UpgradeAdvice)}
 }

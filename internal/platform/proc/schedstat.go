@@ -3,6 +3,7 @@ package proc
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 )
 
@@ -15,10 +16,17 @@ type SchedulerTimes struct {
 // SchedulerTimes asks the kernel. They are zero if it keeps no such counts, and fall when a thread exits.
 func (p Process) SchedulerTimes() (total SchedulerTimes) {
 	threads, _ := os.ReadDir(p.Path("task"))
+	var buffer [64]byte
 	for _, thread := range threads {
-		text, _ := os.ReadFile(p.Path("task/" + thread.Name() + "/schedstat"))
+		// A busy node does this several times a second, and os.ReadFile makes three times as many system calls.
+		fd, err := syscall.Open(p.Path("task/"+thread.Name()+"/schedstat"), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+		if err != nil {
+			continue
+		}
+		n, _ := syscall.Read(fd, buffer[:])
+		syscall.Close(fd)
 		var running, waiting time.Duration
-		if _, err := fmt.Sscan(string(text), &running, &waiting); err == nil {
+		if _, err := fmt.Sscan(string(buffer[:max(n, 0)]), &running, &waiting); err == nil {
 			total.Running += running
 			total.Waiting += waiting
 		}

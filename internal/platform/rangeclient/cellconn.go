@@ -20,6 +20,9 @@ const (
 	maxTotalBytes = 2 * maxBytes
 	leastBytes    = 1 << 20
 
+	// Beyond this many calls, a new one that must not pass those that are held waits for the next tick.
+	maxWalkPerCall = 256
+
 	tick = 10 * time.Millisecond // While there are calls.
 )
 
@@ -40,7 +43,16 @@ type cellConn struct {
 	timer      *time.Timer // Nil while there are no calls.
 	trouble    string      // The last failure of a link.
 
+<<<<<<< HEAD
 	checks checkPace
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	nextCheck map[line]time.Time // When each line's path may next be checked.
+=======
+	results    []endedCall // Whose callbacks have yet to run.
+	delivering bool
+
+	nextCheck map[line]time.Time // When each line's path may next be checked.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func newCellConn(ctx context.Context, cfg Config, cell string, totals *[classCount]atomic.Int64) *cellConn {
@@ -71,10 +83,10 @@ func (o *cellConn) post(p *rangeCall) {
 		return
 	}
 	p.posted, o.rangeCalls = now, append(o.rangeCalls, p)
-	if o.holding {
-		o.dispatchAll(now)
-	} else {
+	if !o.holding {
 		o.dispatch(p, now)
+	} else if len(o.rangeCalls) <= maxWalkPerCall {
+		o.dispatchAll(now)
 	}
 	if o.timer == nil {
 		o.timer = time.AfterFunc(tick, o.tend)
@@ -93,7 +105,31 @@ func (o *cellConn) end(p *rangeCall, result kv.Result) {
 		p.ended = true
 		o.bytes[p.class] -= p.size()
 		o.totals[p.class].Add(-int64(p.size()))
-		go p.done(result)
+		if o.results = append(o.results, endedCall{p, result}); !o.delivering {
+			o.delivering = true
+			go o.deliver()
+		}
+	}
+}
+
+type endedCall struct {
+	call   *rangeCall
+	result kv.Result
+}
+
+// deliver runs callbacks, in the order in which their calls ended, until there are none.
+func (o *cellConn) deliver() {
+	for {
+		o.mu.Lock()
+		results := o.results
+		o.results, o.delivering = nil, len(results) > 0
+		o.mu.Unlock()
+		if len(results) == 0 {
+			return
+		}
+		for _, ended := range results {
+			ended.call.done(ended.result)
+		}
 	}
 }
 
@@ -145,7 +181,7 @@ func (o *cellConn) watch(p *rangeCall, now time.Time) {
 		o.expire(p)
 	case p.findsNoLeader() && now.Sub(later(p.posted, p.forgot)) > goneBackAfter:
 		p.forgot = now
-		o.routeTable.routes(p.table).Forget(p.position, p.position) // See expire. The routes of other ranges stay in use.
+		o.routeTable.forget(p.table, p.position, p.position) // See expire. The routes of other ranges stay in use.
 	case p.link != nil:
 		o.doubt(p, now)
 	}

@@ -39,7 +39,8 @@ type Config struct {
 	FleetID func() string
 }
 
-// A Client is safe for concurrent use. Each callback runs on a goroutine of its own.
+// A Client is safe for concurrent use. The callbacks for one cell run one at a time, so they must not wait. A stream
+// would have to ask again if its answers were reordered.
 type Client struct {
 	ctx context.Context
 	cfg Config

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -28,6 +29,16 @@ func TestAStatusReportReadsEveryPageOfRoutes(t *testing.T) {
 		f.Ranges("far", 8, func(bounds []keyspace.Bounds) { found <- len(bounds) })
 		if got := <-found; got != ranges {
 			t.Errorf("the status report found %d of %d ranges", got, ranges)
+		}
+	})
+}
+
+func TestOneCommandFetchesOnlyTheRoutesNearIt(t *testing.T) {
+	story(t, 0, func(t *testing.T, f *farCell) {
+		f.with(func() { f.ranges = 1 << 14 })
+		wantCode(t, f.Do(t.Context(), "far", kv.Internal(kv.Control, 8, 1<<63, []byte{0})), kv.OK)
+		if known := len(f.cellConn("far").ranges(8)); known > wire.NearRoutes {
+			t.Errorf("one command fetched %d routes", known)
 		}
 	})
 }

@@ -14,6 +14,9 @@ const (
 	maxTables = 4096 // Copies come and go, and their routes can be asked for again.
 	maxAddrs  = 64
 
+	// A call with no route asks for those near its position. Beyond manyCalls, one list of the whole table takes fewer round trips.
+	manyCalls = 4 * wire.NearRoutes
+
 	maxPause   = time.Second            // Between questions.
 	widenAfter = 200 * time.Millisecond // Of trouble, before asking beyond a range's replicas.
 
@@ -33,7 +36,7 @@ type routeTable struct {
 	asked   map[topic]time.Time
 }
 
-// A topic is what a question is about: a whole table, or the stretch that starts at first.
+// A topic is what a question is about: a whole table, or the stretch that starts at first, whether or not that has a route.
 type topic struct {
 	table keyspace.TableID
 	whole bool
@@ -52,6 +55,12 @@ func (a *routeTable) routes(table keyspace.TableID) routecache.Map {
 		a.tables[table] = routecache.NewMap()
 	}
 	return a.tables[table]
+}
+
+func (a *routeTable) forget(table keyspace.TableID, first, last keyspace.Position) {
+	routes := a.routes(table)
+	routes.Forget(first, last)
+	a.tables[table] = routes
 }
 
 func (a *routeTable) stretch(p *rangeCall) *routecache.Stretch {
@@ -97,24 +106,27 @@ func (a *routeTable) nextInTurn() string {
 func (o *cellConn) search(p *rangeCall, trouble time.Duration, now time.Time) {
 	s := o.routeTable.stretch(p)
 	about, q := topic{table: p.table, whole: true}, wire.Locate{Local: new(p.table)}
-	if s.Known() && !p.isStatusReport() {
+	hasRoute := s.Known() && !p.isStatusReport()
+	if hasRoute {
 		about, q.Position = topic{table: p.table, first: s.First}, new(p.position)
+	} else if !p.isStatusReport() && len(o.rangeCalls) <= manyCalls {
+		about, q.Near = topic{table: p.table, first: s.First}, new(p.position)
 	}
 	pause := min(max(trouble/8, tick), maxPause)
-	if about.whole {
-		pause = max(pause, widenAfter/4) // The answer is long, and any one node's will do.
+	if !hasRoute {
+		pause = max(pause, widenAfter/4) // The answer may be long, and any one node's will do.
 	}
 	if now.Sub(o.routeTable.asked[about]) < pause {
 		return
 	}
 	o.routeTable.asked[about] = now
-	if !about.whole {
+	if hasRoute {
 		for _, replica := range s.Route.Replicas {
 			o.ask(replica.Addr, about, q, now)
 			o.connect(line{replica.Addr, p.class}, now) // In case it is the one.
 		}
 	}
-	if about.whole || trouble > widenAfter {
+	if !hasRoute || trouble > widenAfter {
 		o.ask(o.routeTable.nextInTurn(), about, q, now)
 	}
 }
@@ -127,6 +139,9 @@ func (o *cellConn) ask(addr string, about topic, q wire.Locate, now time.Time) {
 
 // learn acts on a node's answer to a question.
 func (o *cellConn) learn(from *link, about topic, answer *wire.Routes, now time.Time) {
+	if answer.Code != kv.OK {
+		return // The node is too busy for a long answer, and will be asked again.
+	}
 	o.routeTable.learn(about.table, answer)
 	next, more := answer.NextPage(wire.Locate{Local: new(about.table)})
 	if more {

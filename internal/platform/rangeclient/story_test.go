@@ -165,6 +165,9 @@ func (f *farCell) answer(name string, kind wire.Kind, body []byte) []byte {
 		routes := wire.Routes{Call: q.Call, CellID: "id", Ranges: []wire.Route{route}}
 		if *q.Local == 8 {
 			routes.Ranges = divide(route, f.ranges, q.Bounds(8))
+			if q.Near != nil {
+				routes.Ranges = divide(route, f.ranges, keyspace.Bounds{Table: 8, First: *q.Near, Last: *q.Near})
+			}
 			routes.Paginate()
 		}
 		return wire.JSONFrame(wire.KindRoutes, routes)

@@ -41,8 +41,7 @@ func (s *Stretch) LeaderAddr() string {
 }
 
 // A Map covers all of one table's positions, in order and without gaps.
-// Stretches are only ever cut, and their routes only ever get newer, so it does
-// not matter in what order answers arrive.
+// Its routes only ever get newer, so it does not matter in what order answers arrive.
 type Map []Stretch
 
 // NewMap returns a Map that has heard nothing.
@@ -73,15 +72,37 @@ func (m *Map) Learn(heard wire.Route) (changed bool) {
 		}
 		(*m)[i].Route, changed = route, true
 	}
+	if changed {
+		m.join(first, last)
+	}
 	return changed
 }
 
-// Forget drops the routes of the stretches that overlap some positions, so that any route that is heard next will do.
-// It is for a cell that may have been restored from old disks, whose generations and terms have gone back.
-func (m Map) Forget(first, last keyspace.Position) {
-	for i := m.Find(first); i < len(m) && m[i].First <= last; i++ {
-		m[i].Route = wire.Route{}
+// join makes one stretch of those neighbors, among some positions and beside them, that have the same generation of
+// one range, as after a merge, or that have no route.
+func (m *Map) join(first, last keyspace.Position) {
+	from, to := max(m.Find(first)-1, 0), min(m.Find(last)+2, len(*m))
+	kept := from
+	for _, s := range (*m)[from+1 : to] {
+		left := &(*m)[kept]
+		if a, b := &left.Route, &s.Route; a.Range == b.Range && a.Generation == b.Generation && a.Bounds == b.Bounds {
+			left.Last = s.Last
+			left.Route, _ = newer(left.Route, s.Route)
+		} else {
+			kept++
+			(*m)[kept] = s
+		}
 	}
+	*m = slices.Delete(*m, kept+1, to)
+}
+
+// Forget drops the routes of the stretches that overlap some positions, so that any route that is heard next will do.
+// That saves memory, and is needed after a cell is restored from old disks, since its generations and terms have gone back.
+func (m *Map) Forget(first, last keyspace.Position) {
+	for i := m.Find(first); i < len(*m) && (*m)[i].First <= last; i++ {
+		(*m)[i].Route = wire.Route{}
+	}
+	m.join(first, last)
 }
 
 // cut makes two stretches of the i-th. The second starts at p.

@@ -100,6 +100,11 @@ func drawHistory(t *rapid.T) (history, present []wire.Route) {
 			route.Bounds, right.Bounds = route.Bounds.SplitAt(at)
 			history = append(history, *route, right)
 			present = slices.Insert(present, i+1, right)
+		} else if i+1 < len(present) && rapid.Bool().Draw(t, "merges") {
+			right := present[i+1]
+			route.Generation, route.Bounds.Last = max(route.Generation, right.Generation)+1, right.Bounds.Last
+			history = append(history, *route)
+			present = slices.Delete(present, i+1, i+2)
 		} else {
 			route.Leader, route.Term = rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "leader"), route.Term+1
 			history = append(history, *route)

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"bytes"
+	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -32,7 +35,12 @@ func AppendAnswer(b []byte, id CallID, res *kv.Result) []byte {
 }
 
 // ReadAnswer decodes the next result of a KindResults frame.
-func ReadAnswer(r *codec.Reader) (CallID, kv.Result) { return CallID(r.Uint()), kv.ReadResult(r) }
+func ReadAnswer(r *codec.Reader) (CallID, kv.Result) { return ReadAnswerInto(r, nil) }
+
+// ReadAnswerInto is ReadAnswer with the spare items of kv.ReadResultInto.
+func ReadAnswerInto(r *codec.Reader, spare []kv.Item) (CallID, kv.Result) {
+	return CallID(r.Uint()), kv.ReadResultInto(r, spare)
+}
 
 // Locate asks a node where a table's keys are. The node answers at once from
 // what it knows, so it answers without a quorum or a directory too. It first asks
@@ -49,14 +57,21 @@ type Locate struct {
 	Position *keyspace.Position `json:"position,omitempty"`
 	Last     keyspace.Position  `json:"last,omitempty"`
 
+	// Near, if set, lets the node leave out all but about NearRoutes of the routes, around this position.
+	Near *keyspace.Position `json:"near,omitempty"`
+
 	// Fresh asks the node to get its cell's newest spans first, if that is quick.
 	Fresh bool `json:"fresh,omitempty"`
+
+	// Inventory asks for Routes.Inventory too. The first clients cannot read that field, and never ask for it.
+	Inventory bool `json:"inventory,omitempty"`
 
 	// Have, if set, lets a replica of that range hold the question until it knows
 	// better, or for MaxHold. So a client hears of a new leader at once, without polling.
 	Have *Have `json:"have,omitempty"`
 }
 
+<<<<<<< HEAD
 // LocateContacts returns the question with which a client that knows no table yet learns of other nodes. It asks for fresh
 // routes of the metadata table, which nodes of every release answer at once. The answer has all the Cells that the node knows of.
 func LocateContacts(call CallID) Locate {
@@ -67,6 +82,11 @@ func LocateContacts(call CallID) Locate {
 func (q *Locate) AsksForContacts() bool {
 	return q.Local != nil && *q.Local == 0 && q.Fresh
 }
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+// NearRoutes is how many routes a client learns at a time.
+const NearRoutes = 16
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 // MaxHold is the longest that a node holds a Locate.
 const MaxHold = time.Second
@@ -103,6 +123,34 @@ type Routes struct {
 
 	// More says that Ranges is only the first page. See NextPage.
 	More bool `json:"more,omitempty"`
+
+	// Encoded, if set, has the JSON of each of Ranges, which saves Frame the work.
+	Encoded [][]byte `json:"-"`
+
+	// Inventory is set if it was asked for, and the table is that of an inventory's carts.
+	Inventory *Inventory `json:"inventory,omitempty"`
+}
+
+// An Inventory is what a client must know of one. It may gain cells, and nothing else in it ever changes.
+type Inventory struct {
+	Cells     []string          `json:"cells"`             // Those that have shards.
+	Regions   map[string]string `json:"regions,omitempty"` // By cell.
+	Shards    int               `json:"shards"`            // In each cell.
+	NoStandby bool              `json:"no_standby,omitempty"`
+	Restored  bool              `json:"restored,omitempty"`
+}
+
+// Frame returns the answer as a KindRoutes frame.
+func (r Routes) Frame() []byte {
+	if r.Encoded == nil {
+		return JSONFrame(KindRoutes, r)
+	}
+	// A json.RawMessage would be simpler, but checking one costs as much as encoding it.
+	encoded := r.Encoded[:len(r.Ranges)]
+	r.Ranges = nil
+	rest, _ := json.Marshal(r) // Plain data always encodes.
+	before, after, _ := bytes.Cut(rest, []byte(`"ranges":null`))
+	return SealFrame(slices.Concat(StartFrame(nil, KindRoutes), before, []byte(`"ranges":[`), bytes.Join(encoded, []byte(",")), []byte("]"), after))
 }
 
 // routesPageSize is about the most that the Ranges of one answer take. It leaves the rest of a frame to the spans and cells.

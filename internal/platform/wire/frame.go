@@ -7,6 +7,7 @@
 package wire
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
@@ -97,6 +98,23 @@ func DecodeStrictJSON(body []byte, v any) error {
 // ReadFrame reads one frame. The body is newly allocated, so what is decoded
 // from it may be kept.
 func ReadFrame(r io.Reader) (Kind, []byte, error) { return readFrame(r, MaxFrameSize) }
+
+// SmallFrameBuffer is the size of a buffer that holds any frame for which a FrameMemory reserves nothing.
+const SmallFrameBuffer = headerSize + smallFrame
+
+// PeekFrame returns nil once a whole frame is in r's buffer, and bufio.ErrBufferFull if the next cannot fit there.
+func PeekFrame(r *bufio.Reader) error {
+	header, err := r.Peek(headerSize)
+	if err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > uint32(r.Size()-headerSize) {
+		return bufio.ErrBufferFull
+	}
+	_, err = r.Peek(headerSize + int(size))
+	return err
+}
 
 func readFrame(r io.Reader, limit uint32) (Kind, []byte, error) {
 	header, err := readHeader(r, limit)

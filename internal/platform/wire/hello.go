@@ -9,12 +9,15 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // Magic opens every connection. No HTTP request or TLS record starts with its
 // first byte.
 const Magic = "\xceLLS"
 
+<<<<<<< HEAD
 // The two protocols that this build speaks.
 const (
 	// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
@@ -25,6 +28,23 @@ const (
 	// beyond keys. Nodes of different versions refuse each other.
 	NodeVersion = 13
 )
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// The two protocols that this build speaks.
+const (
+	// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
+	// a client nothing that the first client of this version cannot read. Package released tests that.
+	ClientVersion = 11
+
+	// NodeVersion covers all that nodes say to each other, over HTTP too, and what the cellstone command asks of them
+	// beyond keys. Nodes of different versions refuse each other.
+	NodeVersion = 12
+)
+=======
+// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
+// a client nothing that the first client of this version cannot read. Package released tests that. The protocol
+// between nodes has numbers of its own: see package release.
+const ClientVersion = 11
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 const maxHelloSize = 16 << 10
 
@@ -77,13 +97,8 @@ const (
 	ForPeer   Purpose = "peer"
 )
 
-// Version returns the version that a hello of this purpose must have.
-func (p Purpose) Version() int {
-	if p == ForAgent || p == ForPeer {
-		return NodeVersion
-	}
-	return ClientVersion
-}
+// IsBetweenNodes reports whether only a node may dial for this purpose.
+func (p Purpose) IsBetweenNodes() bool { return p == ForAgent || p == ForPeer }
 
 // Hello is the dialer's first frame.
 type Hello struct {
@@ -95,6 +110,10 @@ type Hello struct {
 	// and another cell's node must not answer for this one.
 	CellID string `json:"cell_id,omitempty"`
 	Cell   string `json:"cell,omitempty"` // Likewise, for a dialer that knows only the name.
+
+	// Between nodes, Version is the dialer's fence, and these are the rest of its release.Protocols.
+	Newest release.Protocol `json:"newest,omitempty"`
+	Active release.Protocol `json:"active,omitempty"`
 
 	// Between nodes only.
 	Fleet string `json:"fleet,omitempty"` // The dialer's, if it knows it. A node of any other fleet rejects the hello.
@@ -113,6 +132,20 @@ type Hello struct {
 
 	// Tunnel, with RelayTo, asks the node to say no hello to the target. The dialer then opens the connection itself.
 	Tunnel bool `json:"tunnel,omitempty"`
+}
+
+// Protocols describes a dialer that is a node.
+func (h Hello) Protocols() release.Protocols {
+	fenced := release.Protocol(h.Version)
+	return release.Protocols{Newest: max(h.Newest, fenced), Stage: release.Stage{Fenced: fenced, Active: h.Active}}
+}
+
+// IsCompatible reports whether this process and the dialer understand each other.
+func (h Hello) IsCompatible() bool {
+	if h.Purpose.IsBetweenNodes() {
+		return release.Own().CanTalkTo(h.Protocols())
+	}
+	return h.Version == ClientVersion
 }
 
 // A Rejection is why a node hung up.
@@ -176,8 +209,19 @@ func ConnectStamped(ctx context.Context, dial DialFunc, addr string, hello Hello
 	return conn, stamp, nil
 }
 
+<<<<<<< HEAD
 func greet(conn net.Conn, hello Hello) (stamp int64, _ error) {
 	hello.Version = hello.Purpose.Version()
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
+	hello.Version = hello.Purpose.Version()
+=======
+func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
+	hello.Version = ClientVersion
+	if own := release.Own(); hello.Purpose.IsBetweenNodes() {
+		hello.Version, hello.Newest, hello.Active = int(own.Fenced), own.Newest, own.Active
+	}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
 		return 0, err
 	}
@@ -213,7 +257,7 @@ func ReadHello(r io.Reader) (Hello, error) {
 		return Hello{}, fmt.Errorf("%w: expected a hello", ErrMalformed)
 	}
 	// A hello of another version may have other fields. The caller rejects it, and names the version.
-	if err := DecodeStrictJSON(body, new(Hello)); err != nil && hello.Version == hello.Purpose.Version() {
+	if err := DecodeStrictJSON(body, new(Hello)); err != nil && hello.IsCompatible() {
 		return Hello{}, fmt.Errorf("%w: cannot read the hello: %v", ErrMalformed, err)
 	}
 	return hello, nil

@@ -3,7 +3,9 @@ package wire
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"net"
+	"slices"
 	"sync"
 )
 
@@ -43,16 +45,31 @@ func (c *SecureConn) Write(p []byte) (int, error) {
 func (c *SecureConn) writeAll(frames ...[]byte) (sent int64, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	c.socket.gather()
+	c.socket.gather(true)
 	for i := 0; i < len(frames) && err == nil; i++ {
 		_, err = c.Conn.Write(frames[i])
 		sent += int64(len(frames[i]))
 	}
-	if flushed := c.socket.release(); err != nil || flushed != nil {
+	if _, flushed := c.socket.release(); err != nil || flushed != nil {
 		c.Close() // What follows a lost record cannot be read.
 		return 0, cmp.Or(err, flushed)
 	}
 	return sent, nil
+}
+
+// tryWriteAll leaves the records that the socket does not take for the next write to send.
+func (c *SecureConn) tryWriteAll(frames [][]byte) (done bool) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.socket.gather(false)
+	for _, frame := range frames {
+		if _, err := c.Conn.Write(frame); err != nil {
+			c.socket.release()
+			return false // The next write gets the same error.
+		}
+	}
+	done, _ = c.socket.release()
+	return done
 }
 
 // WriteFrames sends frames together, with or without TLS.
@@ -74,11 +91,23 @@ type gatherer struct {
 	net.Conn
 	arrived func() // See WatchArrivals. It may be nil.
 
+	established bool // The handshake is over.
+
 	mu        sync.Mutex // TLS can also write while it reads.
 	gathering bool
+	mayWait   bool    // For the socket, in the write that is being gathered.
 	records   *[]byte // Nil if none are waiting.
+
+	ownRecords int // How many TLS has sent by itself since one of them found no others waiting.
 }
 
+// maxOwnRecords bounds ownRecords. Each takes a few dozen bytes.
+const maxOwnRecords = 16
+
+var errNotReading = errors.New("the other end asks for replies from TLS, and does not read them")
+
+// Write never waits with a record that TLS sends by itself after the handshake. TLS holds a lock meanwhile, for which
+// tryWriteAll would have to wait.
 func (g *gatherer) Write(record []byte) (int, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -86,32 +115,46 @@ func (g *gatherer) Write(record []byte) (int, error) {
 		g.records = recordBuffers.Get().(*[]byte)
 	}
 	*g.records = append(*g.records, record...)
-	if g.gathering && len(*g.records) < maxGathered {
+	switch size := len(*g.records); {
+	case !g.established, g.mayWait && size >= maxGathered:
+		return len(record), g.flush(true)
+	case g.gathering:
 		return len(record), nil
+	case size == len(record):
+		g.ownRecords = 0
+	case g.ownRecords >= maxOwnRecords:
+		return 0, errNotReading
 	}
-	return len(record), g.flush()
+	g.ownRecords++
+	return len(record), g.flush(false)
 }
 
-func (g *gatherer) gather() {
+func (g *gatherer) gather(mayWait bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.gathering = true
+	g.gathering, g.mayWait = true, mayWait
 }
 
-func (g *gatherer) release() error {
+func (g *gatherer) release() (done bool, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.gathering = false
-	return g.flush()
+	err = g.flush(g.mayWait)
+	g.gathering, g.mayWait = false, false
+	return g.records == nil, err
 }
 
-func (g *gatherer) flush() error {
-	if g.records == nil {
+func (g *gatherer) flush(mayWait bool) (err error) {
+	buffer := g.records
+	if buffer == nil {
 		return nil
 	}
-	_, err := g.Conn.Write(*g.records)
-	*g.records = (*g.records)[:0]
-	recordBuffers.Put(g.records)
 	g.records = nil
+	if mayWait {
+		_, err = g.Conn.Write(*buffer)
+	} else if rest := (*buffer)[TryWrite(g.Conn, *buffer):]; len(rest) > 0 {
+		g.records = new(slices.Clone(rest)) // The buffer may be far larger than what the caller is charged for.
+	}
+	*buffer = (*buffer)[:0]
+	recordBuffers.Put(buffer)
 	return err
 }

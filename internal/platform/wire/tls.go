@@ -105,5 +105,6 @@ func handshake(ctx context.Context, raw net.Conn, side func(net.Conn) *tls.Conn)
 		raw.Close()
 		return nil, err
 	}
+	c.socket.established = true
 	return c, nil
 }

@@ -267,9 +267,54 @@ func TestAGreedyOrStalledRangeLeavesTheOthersAlone(t *testing.T) {
 	}
 }
 
+// The modest range has no habit, as after an election, and the node stands still for 150 ms in every second.
+func floodOnSharedCores() (served, refused, completed int) {
+	greedy, modest := &flow{rate: 5 * capacity}, &flow{rate: 0.4 * capacity}
+	m := sharedCores(greedy)
+	m.run(2 * time.Second)
+	m.add(Own, modest)
+	for range 10 {
+		m.busy += 150 * time.Millisecond
+		m.run(time.Second)
+		refused, served, completed = refused+modest.refused, served+len(modest.delays), completed+len(modest.delays)+len(greedy.delays)
+	}
+	return served, refused, completed
+}
+
+func TestAFloodedNodeOnSharedCoresCompletesMostOfItsCapacity(t *testing.T) {
+	if _, _, completed := floodOnSharedCores(); completed < 10*capacity*3/4 {
+		t.Errorf("the node completed %d", completed)
+	}
+}
+
+func TestABystanderKeepsItsTrafficOnSharedCores(t *testing.T) {
+	served, refused, completed := floodOnSharedCores()
+	if refused > served/100 || completed < 10*capacity*6/10 { // A node that sheds both alike completes 59%.
+		t.Errorf("the bystander had %d served and %d refused, and the node completed %d", served, refused, completed)
+	}
+}
+
+func TestBystandersThatAreTooMuchTogetherAreRefusedInTime(t *testing.T) {
+	m, others := newModel(), &flow{rate: capacity / 2, cmd: kv.Command{Timeout: time.Second}}
+	m.add(Own, &flow{rate: 5 * capacity})
+	for range 6 {
+		m.add(Own, others)
+	}
+	m.run(5 * time.Second)
+	if m.run(10 * time.Second); len(others.delays) < 10*capacity*3/4 || others.p99() > 200*time.Millisecond {
+		t.Errorf("%d were served, with p99 %v", len(others.delays), others.p99())
+	}
+}
+
 func TestWithinARangeNobodyStarves(t *testing.T) {
-	for name, greedy := range map[string]*flow{"a hot item": {oneTag: true}, "batch": {cmd: kv.Command{Batch: true}}} {
+	for name, greedy := range map[string]*flow{
+		"a hot item": {oneTag: true}, "batch": {cmd: kv.Command{Batch: true}}, "a shared table": {cmd: kv.Command{SharedTable: "greedy"}},
+		"a hot item of a shared table": {oneTag: true, cmd: kv.Command{SharedTable: "modest"}},
+	} {
 		m, modest, agent := newModel(), &flow{rate: capacity / 4}, &flow{rate: 100, oneTag: true, urgent: true}
+		if greedy.cmd.SharedTable != "" {
+			modest.cmd.SharedTable = "modest"
+		}
 		greedy.rate = 5 * capacity
 		m.add(Own, greedy, modest, agent)
 		m.run(2 * time.Second)
@@ -319,6 +364,16 @@ func TestAStreamSlowsWhileClientsAreRefusedAndThenCatchesUp(t *testing.T) {
 	m.run(10 * time.Second)
 	m.run(time.Second)
 	wantAllServed(t, stream, 10*time.Millisecond)
+}
+
+func TestAStreamKeepsItsShareOfANodeThatRefusesOnlyAFewClients(t *testing.T) {
+	m, own, stream := newModel(), &flow{rate: capacity * 11 / 10}, &flow{rate: 12, written: 256 << 10, urgent: true}
+	m.add(Own, own)
+	m.add(Standby, stream)
+	m.run(5 * time.Second)
+	if m.run(5 * time.Second); len(stream.delays) < 55 || !m.gate.Overloaded() {
+		t.Errorf("%d of 60 shipments went through; overloaded: %v", len(stream.delays), m.gate.Overloaded())
+	}
 }
 
 func TestEachStepOfStrainHalvesTheWrites(t *testing.T) {
@@ -465,14 +520,14 @@ func TestAStandingQueueStillFillsBatchesThatAreFarApart(t *testing.T) {
 	}
 }
 
-func TestACrowdedNodeGathersEvenAFew(t *testing.T) {
+func TestANodeIsCrowdedOnceAFollowerRefusesClients(t *testing.T) {
 	m, f := newModel(), &flow{rate: 100}
 	m.add(Own, f)
 	m.run(time.Second)
-	calm := m.gate.Gather(1)
+	before := m.gate.Crowded()
 	m.gate.Hear(Full)
-	if m.run(2 * reviewEvery); calm != 0 || m.gate.Gather(1) == 0 || m.gate.Gather(0) != 0 {
-		t.Errorf("one request is kept %v, and then %v", calm, m.gate.Gather(1))
+	if m.run(2 * reviewEvery); before || !m.gate.Crowded() {
+		t.Errorf("crowded was %v, and then %v", before, m.gate.Crowded())
 	}
 }
 

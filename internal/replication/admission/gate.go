@@ -57,6 +57,7 @@ type Gate struct {
 	now     time.Duration
 	window  window
 	own     comfort
+	flood   flood
 	adopted valve
 	standby valve
 
@@ -66,9 +67,6 @@ type Gate struct {
 	refused    [Standby + 1]int // Since the last review.
 	served     [Adopted + 1]int // Requests in about the last half second.
 	shedders   atomic.Pointer[Shedders]
-
-	idle      time.Duration // That the event loop has waited since the last review.
-	idleShare float64       // Of about the last second.
 
 	loadLevel, heard LoadLevel
 	suffered         bool // At the last review.
@@ -97,9 +95,6 @@ const (
 	// traffic it has of its own.
 	leastYielded = 500
 
-	// An event loop that waits for less than this share of its time is itself what keeps batches waiting.
-	leastIdleShare = 0.25
-
 	// crowd is how many requests must be waiting at a node, or newly refused, before it refuses any
 	// for delay. Fewer than that are slow for some reason that refusing would not cure.
 	crowd = 128
@@ -110,7 +105,7 @@ func NewGate() *Gate {
 	g := &Gate{
 		window:  newWindow(),
 		adopted: valve{floor: 200, rate: 200},
-		standby: valve{floor: CostOf(0, 1<<20), rate: wideOpen},
+		standby: valve{rate: wideOpen},
 	}
 	g.shedders.Store(new(Shedders))
 	return g
@@ -119,7 +114,7 @@ func NewGate() *Gate {
 // Advance gives the time. It needs no wake-ups of its own.
 func (g *Gate) Advance(now time.Duration) {
 	g.now = now
-	g.window.advance(now)
+	g.window.advance(now, g.Overloaded())
 	if now >= g.next {
 		g.review(now - g.next + reviewEvery)
 		g.next = now + reviewEvery
@@ -128,6 +123,7 @@ func (g *Gate) Advance(now time.Duration) {
 
 func (g *Gate) review(elapsed time.Duration) {
 	g.turnedAway = g.refused[Own] + g.refused[Adopted]
+	g.flood = flood{lately(g.flood.offered, 0), lately(g.flood.served, 0)}
 	refusing := g.turnedAway > 0
 	if refusing {
 		g.pressedUntil = g.now + pressure
@@ -135,9 +131,6 @@ func (g *Gate) review(elapsed time.Duration) {
 	if g.refused[Own] > 0 {
 		g.overloadedUntil = g.now + linger
 	}
-	g.idleShare += (min(float64(g.idle)/float64(elapsed), 1) - g.idleShare) / 8
-	g.idle = 0
-	g.window.patient = g.Overloaded() && g.idleShare > leastIdleShare
 	many := g.own.requests > crowd // A few may be slow for any reason.
 	suffers := g.own.review(g.refused[Adopted] > 0) || g.refused[Own] > 0
 	if g.loadLevel = Easy; refusing || many && suffers {
@@ -155,6 +148,9 @@ func (g *Gate) review(elapsed time.Duration) {
 	g.adopted.review(elapsed, loadSignals{
 		refused: ownRefused || g.yields(), delayed: suffers || g.heard == Hurt, delayGrowing: g.own.growing,
 	})
+	// A stream waits for its slowest range. One node that refuses a few clients must not put a whole cell's standbys behind.
+	servedRate, refusedRate := 2*g.served[Own], g.refused[Own]*int(time.Second/reviewEvery)
+	g.standby.floor = max(CostOf(0, 1<<20), CostOf(servedRate-refusedRate, 0))
 	g.standby.review(elapsed, loadSignals{refused: ownRefused})
 	g.refused, g.suffered, g.heard = [Standby + 1]int{}, suffers, Easy
 	for class, n := range g.served {
@@ -163,7 +159,7 @@ func (g *Gate) review(elapsed time.Duration) {
 }
 
 // NoteIdle says how long the node's event loop waited between two turns.
-func (g *Gate) NoteIdle(d time.Duration) { g.idle += d }
+func (g *Gate) NoteIdle(d time.Duration) { g.window.idle += d }
 
 // LoadLevel returns what the node tells its peers of its clients.
 func (g *Gate) LoadLevel() LoadLevel { return g.loadLevel }
@@ -198,19 +194,8 @@ func (g *Gate) Finished(b Batch) {
 	}
 }
 
-// Gather returns how long a node should let requests gather, after taking so many at
-// once. A round of replication costs as much as dozens of requests, so a crowd is
-// worth waiting for, and the more so where rounds are slow. A few clients, each
-// waiting for its last answer, are never kept, unless the node or its followers need the time.
-func (g *Gate) Gather(taken int) time.Duration {
-	const few, each, usual, longest = 12, 100 * time.Microsecond, 2 * time.Millisecond, 8 * time.Millisecond
-	if taken > 0 && g.Crowded() {
-		return min(max(g.window.usual/2, longest/2), longest)
-	} else if taken < few {
-		return 0
-	}
-	return max(min(time.Duration(taken)*each, usual), min(g.window.usual/2, longest))
-}
+// QuickestRound returns how long a write takes when nothing is in its way, or zero if there has been none lately.
+func (g *Gate) QuickestRound() time.Duration { return g.window.idleRound() }
 
 // Pressed reports whether the node is refusing clients. Repair and other chores then slow down.
 func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }

@@ -34,13 +34,17 @@ type lane uint8
 const (
 	internal lane = iota // Roles, leases and streams. It goes first, and is not shed.
 	plain
-	hot   // Tags with more than their share of the queue.
-	batch // See kv.Command.Batch.
+	hot    // Tags with more than their share of the queue.
+	greedy // Shared tables with more than theirs.
+	batch  // See kv.Command.Batch.
 	lanes
 )
 
 // rota says which lane goes next, if it has anything.
-var rota = [...]lane{plain, hot, plain, hot, plain, hot, plain, hot, plain, hot, plain, hot, plain, hot, plain, batch}
+var rota = [...]lane{
+	plain, hot, greedy, plain, hot, greedy, plain, hot, greedy, plain, hot, greedy,
+	plain, hot, greedy, plain, hot, greedy, plain, hot, greedy, plain, batch, greedy,
+}
 
 // A Queue holds the requests that wait for one range. It is not safe for concurrent use.
 type Queue[T any] struct {
@@ -51,14 +55,18 @@ type Queue[T any] struct {
 	// So they may fill only half of the queue, and while it stands they go in the batch lane, behind the reads.
 	Full bool
 
+	// HoldsUrgent keeps the fleet's own requests in the queue, while those of clients pass them.
+	HoldsUrgent bool
+
 	gate   *Gate
 	refuse func(T)
 
-	lanes [lanes][]waiter[T]
-	count int
-	size  int
-	tags  [256]int32 // How many are waiting, by some bits of their position.
-	turn  uint8
+	lanes  [lanes][]waiter[T]
+	count  int
+	size   int
+	tags   [256]int32 // How many are waiting, by some bits of their position.
+	tables [256]int32 // And by tableBucket.
+	turn   uint8
 
 	tally tally
 	habit habit
@@ -76,6 +84,8 @@ type tally struct {
 	spent   Cost
 	serving [lanes]int
 	served  [lanes]int // Lately, for each review.
+
+	offering, offered int // Likewise for the requests that came, whether or not the shedder let them in.
 }
 
 type waiter[T any] struct {
@@ -84,6 +94,7 @@ type waiter[T any] struct {
 	deadline time.Duration
 	size     int32
 	tag      uint8
+	table    uint8
 }
 
 // NewQueue returns an empty Queue, which calls refuse for whatever it will not serve.
@@ -94,12 +105,23 @@ func NewQueue[T any](gate *Gate, refuse func(T)) *Queue[T] {
 // Len returns how many requests are waiting.
 func (q *Queue[T]) Len() int { return q.count }
 
+// Ready returns how many of them Pop would consider.
+func (q *Queue[T]) Ready() int {
+	if q.HoldsUrgent {
+		return q.count - len(q.lanes[internal])
+	}
+	return q.count
+}
+
 // Allowance returns how many requests the range may put in its next batch.
 func (q *Queue[T]) Allowance() int {
 	switch g := q.gate; q.Class {
 	case System:
 		return MaxBatch
 	case Own:
+		if q.isBystander() {
+			return MaxBatch
+		}
 		return max(g.window.size, q.habit.allowance())
 	case Adopted:
 		return min(g.window.size, g.adopted.portion())
@@ -110,11 +132,13 @@ func (q *Queue[T]) Allowance() int {
 // Push adds a request, or refuses it. An urgent one is the fleet's own, and not a client's.
 func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent bool) {
 	w := waiter[T]{request: request, arrived: q.gate.now, deadline: q.gate.now + AllowedWait(cmd), size: int32(cmd.Size()), tag: uint8(p)}
+	w.table = tableBucket(cmd)
 	l, spare := q.shedder.laneFor(cmd, p), 0
 	if urgent {
 		l, spare = internal, 1
 	} else {
 		q.habit.arrived++
+		q.tally.offering++
 	}
 	halfFull := q.count >= maxQueued/2 || q.size >= maxQueuedSize/2
 	if q.count >= maxQueued<<spare || q.size >= maxQueuedSize<<spare || q.Full && halfFull && !urgent && cmd.Writes() {
@@ -136,6 +160,7 @@ func AllowedWait(cmd *kv.Command) time.Duration {
 func (q *Queue[T]) account(w waiter[T], n int) {
 	q.count, q.size, q.gate.queued = q.count+n, q.size+n*int(w.size), q.gate.queued+n
 	q.tags[w.tag] += int32(n)
+	q.tables[w.table] += int32(n)
 }
 
 func (q *Queue[T]) take(l lane) waiter[T] {
@@ -148,7 +173,7 @@ func (q *Queue[T]) take(l lane) waiter[T] {
 
 // Pop returns the next request whose sender still waits, if there is one.
 func (q *Queue[T]) Pop() (request T, ok bool) {
-	for q.count > 0 {
+	for q.Ready() > 0 {
 		l := q.nextLane()
 		w := q.take(l)
 		if q.gate.now < w.deadline {
@@ -164,7 +189,7 @@ func (q *Queue[T]) Pop() (request T, ok bool) {
 
 func (q *Queue[T]) nextLane() lane {
 	l := internal
-	for len(q.lanes[l]) == 0 {
+	for len(q.lanes[l]) == 0 || l == internal && q.HoldsUrgent {
 		if l = rota[int(q.turn)%len(rota)]; len(q.lanes[plain]) == q.count {
 			return plain
 		}
@@ -175,6 +200,7 @@ func (q *Queue[T]) nextLane() lane {
 
 // Drain empties the queue into f.
 func (q *Queue[T]) Drain(f func(T)) {
+	q.HoldsUrgent = false
 	for q.count > 0 {
 		f(q.take(q.nextLane()).request)
 	}
@@ -247,8 +273,14 @@ func (q *Queue[T]) closeTally() {
 	if t.until == q.gate.next {
 		return
 	}
+	served := 0
 	for l, n := range t.serving {
-		t.served[l] = max(n, t.served[l]*3/4) // A hiccup must not shut the shedder.
+		t.served[l] = lately(t.served[l], n)
+		served += t.served[l]
+	}
+	t.offered, t.offering = lately(t.offered, t.offering), 0
+	if f := &q.gate.flood; q.Class == Own && q.standing() {
+		*f = flood{max(f.offered, t.offered), max(f.served, served)}
 	}
 	if t.until, t.spent, t.serving = q.gate.next, 0, [lanes]int{}; q.shedder != nil {
 		q.markHot()
@@ -260,7 +292,7 @@ func (q *Queue[T]) standing() bool {
 }
 
 func (q *Queue[T]) observe() {
-	if q.Class == System || q.delay() <= target {
+	if q.Class == System || q.delay() <= target || q.isBystander() && q.delay() <= bystanderDelay {
 		q.watch = watch{}
 	} else if q.watch.stands(q.gate.now, q.count) {
 		q.standsUntil = q.gate.now + grace

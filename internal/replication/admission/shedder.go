@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -15,7 +17,8 @@ type shedder struct {
 	bounds keyspace.Bounds
 	room   [lanes]atomic.Int32 // Below zero, it counts those turned away.
 	hot    [256]atomic.Bool
-	full   atomic.Bool // See Queue.Full.
+	greedy [256]atomic.Bool // By tableBucket.
+	full   atomic.Bool      // See Queue.Full.
 }
 
 const unlimited = math.MaxInt32 / 2
@@ -47,6 +50,8 @@ func (d *shedder) laneFor(cmd *kv.Command, p keyspace.Position) lane {
 		return batch
 	case d != nil && d.hot[uint8(p)].Load():
 		return hot
+	case d != nil && d.greedy[tableBucket(cmd)].Load():
+		return greedy
 	}
 	return plain
 }
@@ -70,6 +75,7 @@ func (q *Queue[T]) tendShedder() {
 		}
 		if left := q.shedder.room[l].Swap(int32(room)); left < 0 {
 			q.gate.noteRefusals(q.Class, int(-left))
+			q.tally.offering += int(-left)
 			q.shedUntil[l] = q.gate.now + grace
 		}
 	}
@@ -82,7 +88,7 @@ func (q *Queue[T]) leastRoom() int {
 	}
 	if w := &q.gate.window; w.patient {
 		// Requests then come in bursts, and a shedder that let in less than the range can begin would keep its batches small.
-		return max(2*min(w.size, patientBatch), q.sureBatch())
+		return max(2*w.size, q.sureBatch())
 	}
 	return max(minBatch, q.sureBatch())
 }
@@ -91,6 +97,17 @@ func (q *Queue[T]) markHot() {
 	for tag, waiting := range q.tags {
 		q.shedder.hot[tag].Store(waiting >= fewestHot && int(waiting) > q.count/8)
 	}
+	for table, waiting := range q.tables {
+		q.shedder.greedy[table].Store(table != 0 && waiting >= fewestHot && int(waiting) > q.count/4 && q.count > q.sureBatch())
+	}
+}
+
+// tableBucket spreads shared tables over the numbers from 1, and is 0 for any other table.
+func tableBucket(cmd *kv.Command) uint8 {
+	if cmd.SharedTable == "" {
+		return 0
+	}
+	return 1 + uint8(xxhash.Sum64String(cmd.SharedTable)%255)
 }
 
 func (q *Queue[T]) removeShedder() {

@@ -19,12 +19,14 @@ const (
 	// slack is how much longer than on an idle node a batch may take.
 	slack = 20 * time.Millisecond
 
-	// A patient window allows a batch this much longer again, until it has grown to patientBatch. From there on, a round
-	// of replication is a small part of a batch's cost. Journal 1893 has the measurements.
-	patience     = 30 * time.Millisecond
-	patientBatch = 256
+	// A patient window allows a batch this much longer again. Journal 1893 has the measurements.
+	patience      = 30 * time.Millisecond
+	patienceLasts = time.Second
 
 	resizeEvery = 20 * time.Millisecond
+
+	// An event loop that waits for less than this between two resizes is itself what keeps batches waiting.
+	leastIdle = resizeEvery / 20
 
 	// memory is how long the quickest batch stands for an idle node's. Disks and
 	// networks do change.
@@ -40,16 +42,21 @@ const (
 // Batches are also late for reasons that their size has little to do with. Where cores are shared and full, each step of a
 // round of replication waits for one, and the round takes longer than slack however small it is. The window would then
 // stay at minBatch, and a node would complete far less once it was overloaded than just before, when its ranges still had
-// their habits. So the window is patient while the node refuses its own clients although its event loop has time to spare.
+// their habits. So the window is patient while the node refuses its own clients, if batches have lately been slow although
+// its event loop had time to spare.
 type window struct {
-	size    int
-	next    time.Duration
-	patient bool
+	size int
+	next time.Duration
 
+	patient      bool
+	patientUntil time.Duration
+
+	// These are since the last resize.
+	idle         time.Duration // That the event loop has waited.
+	slow         int           // The batches that would be late without patience.
 	late, timely int
 	largest      int
 
-	usual    time.Duration    // That a batch takes.
 	quickest [2]time.Duration // Of the writes in this span of memory, and the last.
 	forgetAt time.Duration
 }
@@ -61,7 +68,10 @@ func (w *window) note(b Batch) {
 		w.quickest[0] = min(w.quickest[0], b.Took)
 	}
 	limit := w.limit()
-	if w.patient && w.size < patientBatch {
+	if b.Took > limit {
+		w.slow++
+	}
+	if w.patient {
 		limit += patience
 	}
 	if b.Took > limit {
@@ -69,28 +79,35 @@ func (w *window) note(b Batch) {
 	} else {
 		w.timely++
 	}
-	w.usual += (min(b.Took, 2*slack) - w.usual) / 32
 	w.largest = max(w.largest, b.Requests)
 }
 
 // limit allows for a batch that finds one sync under way, and so waits for two.
-func (w *window) limit() time.Duration {
+func (w *window) limit() time.Duration { return slack + 2*w.idleRound() }
+
+func (w *window) idleRound() time.Duration {
 	if idle := min(w.quickest[0], w.quickest[1]); idle != never {
-		return slack + 2*idle
+		return idle
 	}
-	return slack
+	return 0
 }
 
-func (w *window) advance(now time.Duration) {
+func (w *window) advance(now time.Duration, overloaded bool) {
 	if now >= w.forgetAt {
 		w.quickest, w.forgetAt = [2]time.Duration{never, w.quickest[0]}, now+memory
 	}
 	if now < w.next || w.late+w.timely == 0 {
 		return
 	}
+	if w.idle >= leastIdle && 2*w.slow > w.late+w.timely {
+		w.patientUntil = now + patienceLasts
+	}
+	w.patient, w.idle, w.slow = overloaded && now < w.patientUntil, 0, 0
 	switch {
 	case w.late > w.timely:
 		w.size = max(minBatch, w.size*4/5)
+	case w.largest >= w.size && w.patient: // A stall shrinks the window, and clients are refused until it has grown again.
+		w.size = min(MaxBatch, w.size+minBatch)
 	case w.largest >= w.size:
 		w.size = min(MaxBatch, w.size+max(2, w.size/8))
 	case w.late == 0:

@@ -1,12 +1,14 @@
 // Package consistency has a range's replicas compare their contents.
 //
-// The leader puts a mark in the log. Each replica reads all that it held at the
+// The leader puts a mark in the log. Each replica reads what it held at the
 // mark, slowly, and tells the others the digest. One that a majority outvotes
 // has diverged, and must be rebuilt. The reading also checks every block's
 // checksum, so damage is found before a repair depends on that copy.
 package consistency
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -50,10 +52,10 @@ type Checker struct {
 	waiting   []*store.Export
 	busy      bool
 	nextChunk time.Duration
-	rounds    map[cell.RangeID]*round
+	rounds    map[cell.RangeID][]*round
 }
 
-// A round gathers the digests of a range's latest mark.
+// A round gathers the digests of one mark.
 type round struct {
 	index uint64
 	sums  map[cell.NodeID]uint64
@@ -62,7 +64,7 @@ type round struct {
 
 // New returns a Checker.
 func New(self cell.NodeID, node Node) *Checker {
-	return &Checker{self: self, node: node, rounds: map[cell.RangeID]*round{}}
+	return &Checker{self: self, node: node, rounds: map[cell.RangeID][]*round{}}
 }
 
 // Start checks a replica that has just applied a mark. It closes the export.
@@ -113,14 +115,18 @@ func (a *Checker) finish(export *store.Export) {
 	a.Hear(a.self, r.ID, digest)
 }
 
-// round returns the round for a mark, or nil if a later one has begun.
+// round returns the round for a mark, or nil if it is too old. A node may be maxWaiting marks behind its peers.
 func (a *Checker) round(id cell.RangeID, index uint64) *round {
-	if r := a.rounds[id]; r == nil || r.index < index {
-		a.rounds[id] = &round{index: index, sums: map[cell.NodeID]uint64{}}
-	} else if r.index > index {
+	rounds := a.rounds[id] // The latest first.
+	i, found := slices.BinarySearchFunc(rounds, index, func(r *round, index uint64) int { return cmp.Compare(index, r.index) })
+	if i > maxWaiting {
 		return nil
 	}
-	return a.rounds[id]
+	if !found {
+		rounds = slices.Insert(rounds[:min(len(rounds), maxWaiting)], i, &round{index: index, sums: map[cell.NodeID]uint64{}})
+		a.rounds[id] = rounds
+	}
+	return rounds[i]
 }
 
 // Hear takes a replica's digest.

@@ -56,11 +56,12 @@ type Fitness struct {
 type Heartbeat struct {
 	Fitness
 	LoadLevel admission.LoadLevel // It changes too often to be worth a heartbeat of its own.
-	Hears     bool                // The sender hears the receiver. This exposes a one-way cut.
-	Needs     bool                // The sender wants heartbeats in return, even from a node that has lost its disk.
-	Alert     bool                // The sender wants them at the quick pace.
-	Busy      bool                // The sender promises some frame in every BusyInterval, until it says otherwise.
-	Claims    []Claim             // Among the ranges that the two share, in order.
+	Crowd     Crowd
+	Hears     bool    // The sender hears the receiver. This exposes a one-way cut.
+	Needs     bool    // The sender wants heartbeats in return, even from a node that has lost its disk.
+	Alert     bool    // The sender wants them at the quick pace.
+	Busy      bool    // The sender promises some frame in every BusyInterval, until it says otherwise.
+	Claims    []Claim // Among the ranges that the two share, in order.
 }
 
 // A Peer is the verdict on one node.
@@ -82,6 +83,7 @@ type Monitor struct {
 	fitness       Fitness
 	loadLevel     admission.LoadLevel
 	patience      patience
+	crowd         crowdWatch
 	now           time.Duration
 	nextHeartbeat time.Duration // At the quick pace.
 	nextSlow      time.Duration
@@ -254,6 +256,11 @@ func (m *Monitor) LoadLevel(node cell.NodeID) admission.LoadLevel {
 	return admission.Easy
 }
 
+// SomePeerIsHurt reports whether a peer that is fit to lead says that its own clients are suffering.
+func (m *Monitor) SomePeerIsHurt() bool {
+	return slices.ContainsFunc(m.links, func(l *link) bool { return l.hearing && !l.theirs.Unfit && l.theirs.LoadLevel == admission.Hurt })
+}
+
 // SetLoadLevel changes what this node's next heartbeats say of its clients.
 func (m *Monitor) SetLoadLevel(loadLevel admission.LoadLevel) { m.loadLevel = loadLevel }
 
@@ -361,13 +368,17 @@ func (m *Monitor) Share(claims map[cell.NodeID][]Claim) {
 
 // Heartbeat sends the heartbeats that are due, and returns when to call Judge and Heartbeat next.
 func (m *Monitor) Heartbeat(send func(cell.NodeID, Heartbeat)) (next time.Duration) {
-	slowDue := m.now >= m.nextSlow
-	quickDue := slowDue || m.now >= m.nextHeartbeat
+	soon := m.now
+	if m.isSendingRound() {
+		soon += m.Interval() / 5 // Heartbeats that share its frames need no wake-up of their own, at either end.
+	}
+	slowDue := soon >= m.nextSlow
+	quickDue := slowDue || soon >= m.nextHeartbeat
 	if quickDue {
-		m.nextHeartbeat = m.now + m.Interval()
+		m.nextHeartbeat = max(m.now, min(m.nextHeartbeat, m.nextSlow)) + m.Interval()
 	}
 	if slowDue {
-		m.nextSlow = m.now + slowPace*m.Interval()
+		m.nextSlow = max(m.now, m.nextSlow) + slowPace*m.Interval()
 		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return !l.hearing && !m.heartbeatsTo(l) })
 	}
 	next = m.nextSlow
@@ -377,7 +388,7 @@ func (m *Monitor) Heartbeat(send func(cell.NodeID, Heartbeat)) (next time.Durati
 		busyDue := busy && !l.promisedBusy || l.promisedBusy && m.now >= l.sentAt+m.BusyInterval()
 		if busyDue || m.heartbeatsTo(l) && (l.urgent || slowDue || quick && quickDue) {
 			send(l.node, Heartbeat{
-				Fitness: m.fitness, LoadLevel: m.loadLevel, Claims: l.claims,
+				Fitness: m.fitness, LoadLevel: m.loadLevel, Crowd: m.crowd.level, Claims: l.claims,
 				Hears: l.hearing, Needs: l.shared || m.alert(l), Alert: m.alert(l), Busy: busy,
 			})
 			l.urgent = false
@@ -395,6 +406,11 @@ func (m *Monitor) Heartbeat(send func(cell.NodeID, Heartbeat)) (next time.Durati
 		}
 	}
 	return next
+}
+
+// isSendingRound reports whether this iteration sends a frame on a link that is carrying log entries.
+func (m *Monitor) isSendingRound() bool {
+	return slices.ContainsFunc(m.links, func(l *link) bool { return l.sentAt == m.now && (l.promisedBusy || l.theirs.Busy) })
 }
 
 func (m *Monitor) heartbeatsTo(l *link) bool { return l.shared || m.alert(l) || m.now < l.neededTo }

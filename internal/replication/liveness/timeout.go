@@ -49,9 +49,9 @@ func (m *Monitor) expectedInterval(l *link) time.Duration {
 // leastTimeout is the timeout on a link with no jitter.
 func (m *Monitor) leastTimeout(l *link) time.Duration {
 	if l.theirs.Busy {
-		return m.busyTimeout()
+		return max(m.busyTimeout(), m.crowdTimeout(l))
 	}
-	return m.patience.base
+	return max(m.patience.base, m.crowdTimeout(l))
 }
 
 // maxDelay is the most that a timeout allows for jitter. On a local network it keeps the stall at a failure near 300 ms.
@@ -60,7 +60,7 @@ func (m *Monitor) maxDelay() time.Duration { return m.patience.base * 3 / 2 }
 // timeout is how long a peer may be silent, while this node is alert to it. A node that is itself kept waiting for a
 // processor also expects that of its peers, before it has seen it on the link.
 func (m *Monitor) timeout(l *link) time.Duration {
-	adaptive := m.expectedInterval(l) + min(2*l.jitter.at(m.now), m.maxDelay())
+	adaptive := max(m.expectedInterval(l)+min(2*l.jitter.at(m.now), m.maxDelay()), m.crowdTimeout(l))
 	if l.theirs.Busy {
 		return max(m.busyTimeout()+m.Leeway(), adaptive)
 	}

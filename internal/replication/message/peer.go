@@ -140,7 +140,8 @@ func appendHeartbeat(b []byte, heartbeat *liveness.Heartbeat) []byte {
 		b = codec.AppendBool(b, flag)
 	}
 	b = codec.AppendUint(b, heartbeat.BacklogShare)
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, heartbeat.Strain), heartbeat.LoadLevel), len(heartbeat.Claims))
+	b = codec.AppendUint(codec.AppendUint(b, heartbeat.Strain), heartbeat.LoadLevel)
+	b = codec.AppendUint(codec.AppendUint(b, heartbeat.Crowd), len(heartbeat.Claims))
 	for _, claim := range heartbeat.Claims {
 		b = codec.AppendUint(codec.AppendUint(b, claim.Range), claim.Term)
 		b = codec.AppendUint(b, claim.Successor)
@@ -156,6 +157,7 @@ func readHeartbeat(r *codec.Reader) *liveness.Heartbeat {
 	heartbeat.BacklogShare = r.Uint()
 	heartbeat.Strain = admission.Strain(r.UintUpTo(uint64(admission.MaxStrain)))
 	heartbeat.LoadLevel = admission.LoadLevel(r.UintUpTo(uint64(admission.Hurt)))
+	heartbeat.Crowd = liveness.Crowd(r.UintUpTo(uint64(liveness.CrowdDelaying)))
 	for range r.Count(3) {
 		claim := liveness.Claim{Range: cell.RangeID(r.Uint()), Term: r.Uint()}
 		claim.Successor = cell.NodeID(r.UintUpTo(math.MaxUint32))
@@ -200,23 +202,49 @@ func readDelays(r *codec.Reader) *sickness.Message {
 	return m
 }
 
+// The flags of an offer or a fetch.
+const (
+	snapshotNeeded = 1 << iota
+	snapshotInPieces
+	snapshotRepairs
+	snapshotFlags = 1<<iota - 1
+)
+
 func appendSnapshot(b []byte, m *snapshot.Message) []byte {
 	b = codec.AppendUint(codec.AppendWord(codec.AppendUint(b, m.Step), m.Transfer), m.Seq)
-	if m.Step == snapshot.Offer {
-		return codec.AppendBool(codec.AppendUint(appendJSON(b, m.State), m.Size), m.Needed)
+	if m.Step == snapshot.Offer || m.Step == snapshot.Fetch {
+		flags := codec.Flag(m.Needed, snapshotNeeded) | codec.Flag(m.Piece.Of != 0, snapshotInPieces) | codec.Flag(m.Repair, snapshotRepairs)
+		b = codec.AppendUint(codec.AppendUint(appendJSON(b, m.State), m.Size), flags)
+		if m.Piece.Of != 0 {
+			b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Piece.Number), m.Piece.Of), m.LogStart)
+		}
+		return b
 	}
 	return codec.AppendBytes(codec.AppendWord(b, m.Digest), m.Data)
 }
 
 func readSnapshot(r *codec.Reader) *snapshot.Message {
+<<<<<<< HEAD
 	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Unwanted))), Transfer: r.Word(), Seq: r.Uint()}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Declined))), Transfer: r.Word(), Seq: r.Uint()}
+=======
+	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.LastStep))), Transfer: r.Word(), Seq: r.Uint()}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	switch m.Step {
 	case 0:
 		r.Fail()
-	case snapshot.Offer:
+	case snapshot.Offer, snapshot.Fetch:
 		m.State = readJSON[store.State](r)
 		m.Size = r.Uint()
-		m.Needed = r.Bool()
+		flags := r.UintUpTo(snapshotFlags)
+		m.Needed, m.Repair = flags&snapshotNeeded != 0, flags&snapshotRepairs != 0
+		if flags&snapshotInPieces != 0 {
+			m.Piece = store.Piece{Number: int(r.UintUpTo(snapshot.MaxPieces)), Of: int(r.UintUpTo(snapshot.MaxPieces))}
+			if m.LogStart = r.Uint(); m.Piece.Of == 0 {
+				r.Fail()
+			}
+		}
 	default:
 		m.Digest, m.Data = r.Word(), r.Bytes()
 	}

@@ -81,7 +81,7 @@ func TestRoundTrip(t *testing.T) {
 
 // Nodes of this version of the protocol send these bytes.
 func TestFormatIsStable(t *testing.T) {
-	const want = "010903010203040506070100020300000302066368616e6765020100010001000100000000010903020304000000000000000102000000000000000304726f77730409347b227175657374696f6e223a7b226e6f6e6365223a393232333337323033363835343737353830382c2266656e6365223a347d7d"
+	const want = "010903010203040506070100020300000302066368616e676502010001000100010000000000010903020304000000000000000102000000000000000304726f77730409347b227175657374696f6e223a7b226e6f6e6365223a393232333337323033363835343737353830382c2266656e6365223a347d7d"
 	if got := hex.EncodeToString(encode(samples[:4]...)); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
@@ -98,7 +98,13 @@ func TestAFrameWithABadMessageYieldsNone(t *testing.T) {
 		"a vote with entries":    encode(raftOf(pb.MsgVote, nil, entryAt(6, pb.EntryNormal, nil))),
 		"a short read context":   encode(raftOf(pb.MsgHeartbeatResp, []byte("short"))),
 		"an unknown entry":       encode(raftOf(pb.MsgApp, nil, entryAt(6, 3, nil))),
+<<<<<<< HEAD
 		"an unknown step":        encode(Message{Snapshot: &snapshot.Message{Step: snapshot.Unwanted + 1}}),
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		"an unknown step":        encode(Message{Snapshot: &snapshot.Message{Step: snapshot.Declined + 1}}),
+=======
+		"an unknown step":        encode(Message{Snapshot: &snapshot.Message{Step: snapshot.LastStep + 1}}),
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		"an unknown kind":        {0x7f},
 		"not JSON":               {kindNotice, 9, 1, '{'},
 	} {

@@ -20,17 +20,17 @@ func (h *Host) FollowCellTime(cellTime kv.Timestamp, sent, arrived time.Duration
 }
 
 // setTime is the only place where the wall clock enters the host. Replicas see the cell time in its place.
-func (h *Host) setTime(reading celltime.Reading) {
-	h.reading = reading
-	h.now = eval.Time{Wall: h.clock.Now(reading), Mono: reading.Mono}
-	if missed := h.clock.Missed(); missed > h.missed {
-		h.freezes = h.freezes.With(reading.Mono, missed-h.missed)
-		h.missed = missed
+func (n *nodeState) setTime(reading celltime.Reading) {
+	n.reading = reading
+	n.now = eval.Time{Wall: n.clock.Now(reading), Mono: reading.Mono}
+	if missed := n.clock.Missed(); missed > n.missed {
+		n.freezes = n.freezes.With(reading.Mono, missed-n.missed)
+		n.missed = missed
 	}
-	skipped := h.clock.Skipped(reading)
-	if skipped != h.skipped {
-		h.leases = h.leases.EndingSooner(skipped - h.skipped)
-		h.skipped = skipped
+	skipped := n.clock.Skipped(reading)
+	if skipped != n.skipped {
+		n.leases = n.leases.EndingSooner(skipped - n.skipped)
+		n.skipped = skipped
 	}
 }
 
@@ -44,10 +44,10 @@ func (h *Host) updateClock(change func()) {
 	}
 }
 
-func (h *Host) sendHeartbeat(to cell.NodeID, heartbeat liveness.Heartbeat) {
-	h.outbox.add(to, message.Message{Clock: new(h.clock.Heartbeat(to, h.reading))})
-	h.outbox.add(to, message.Message{Delays: new(h.detector.Heartbeat(to, h.now.Mono))})
-	h.outbox.heartbeat(to, heartbeat)
+func (n *nodeState) sendHeartbeat(to cell.NodeID, heartbeat liveness.Heartbeat) {
+	n.outbox.add(to, message.Message{Clock: new(n.clock.Heartbeat(to, n.reading))})
+	n.outbox.add(to, message.Message{Delays: new(n.detector.Heartbeat(to, n.now.Mono))})
+	n.outbox.heartbeat(to, heartbeat)
 }
 
 func (h *Host) receiveClock(from cell.NodeID, m celltime.Message) {
@@ -77,8 +77,8 @@ func (h *Host) needsPeersTime(id cell.RangeID) bool {
 
 // clockOffset returns how far the wall clock is ahead of the cell time, or zero if the two agree. It is rounded,
 // because a node whose status report never repeats must send all of it every time.
-func (h *Host) clockOffset() time.Duration {
-	offset := h.reading.Wall.Sub(h.now.Wall)
+func (n *nodeState) clockOffset() time.Duration {
+	offset := n.reading.Wall.Sub(n.now.Wall)
 	if offset.Abs() <= celltime.Tolerance {
 		return 0
 	}

@@ -25,13 +25,23 @@ type disk struct {
 	afterThis []func()      // Waiting for the write that is under way.
 	afterNext []func()
 
+	hasRoom    bool // The disk's space is Roomy.
+	quickSyncs int  // See noteSyncTime.
+
 	applying time.Duration
 	spilling time.Duration
 	queue    []pendingUpdate
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
+<<<<<<< HEAD
 	mustTrim bool     // Some erased replica's log is in the way.
 	trimmed  []func() // See afterTrim.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	mustTrim bool // Some erased replica's log is in the way.
+=======
+	mustTrim bool   // Some erased replica's log is in the way.
+	extraLog uint64 // See snapshot.Sender.ExtraLog.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// An erased replica's log stays until the erasure is on disk: it may hold a
 	// split that is not. The value says whether the store shows the erasure yet.
@@ -88,6 +98,15 @@ func (d *disk) behindSince() time.Duration {
 	return d.queue[0].queuedAt
 }
 
+// pressedSince returns when the spill under way began, if the write buffers are filling up behind it. Otherwise it returns
+// replica.Never: a large spill writes a file, which may take a slow disk seconds, and delays nobody.
+func (d *disk) pressedSince() time.Duration {
+	if d.store.Fullness() < store.Pressed {
+		return replica.Never
+	}
+	return d.spilling
+}
+
 // flush starts whatever writes it can. If keepLog is set, the log is trimmed
 // only when it must be.
 //
@@ -104,17 +123,26 @@ func (d *disk) flush(keepLog bool) {
 	if d.applying == replica.Never && len(d.queue) > 0 && !d.queue[0].quick() {
 		d.applySlowly(now)
 	}
-	if d.spilling == replica.Never && d.store.Fullness() >= 1 {
+	if d.spilling == replica.Never && d.store.SpillDue() {
 		d.spill(now)
 	}
+<<<<<<< HEAD
 	keepLog = keepLog || len(d.applied) == 0 // A store that was set aside may yet be taken back, and needs its log.
 	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
+=======
+	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched(d.extraLog)) {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		d.trim()
 	}
 }
 
 func (d *disk) sync(now time.Duration) {
 	write := d.log.Take()
+	if d.hasRoom && d.quickSyncs >= enoughQuickSyncs {
+		write.ExtendAhead()
+	}
 	d.syncing, d.afterThis, d.afterNext = now, d.afterNext, nil
 
 	// The end is timed in the background, because the wait for the event loop is not the disk's doing.
@@ -126,6 +154,7 @@ func (d *disk) sync(now time.Duration) {
 	}
 	d.shell.Background(perform, func() {
 		d.detector.NoteSync(took, write.Size())
+		d.noteSyncTime(took)
 		d.log.Synced(write)
 		waiting := d.afterThis
 		d.syncing, d.afterThis = replica.Never, nil
@@ -133,6 +162,20 @@ func (d *disk) sync(now time.Duration) {
 			then()
 		}
 	})
+}
+
+// The log is extended ahead only on a disk with time to spare: one on which fewer than one sync in 32 is slow.
+const (
+	slowSync         = 8 * time.Millisecond
+	enoughQuickSyncs = 64
+)
+
+func (d *disk) noteSyncTime(took time.Duration) {
+	if took < slowSync {
+		d.quickSyncs = min(d.quickSyncs+1, 2*enoughQuickSyncs)
+	} else {
+		d.quickSyncs = max(d.quickSyncs-enoughQuickSyncs/2, 0)
+	}
 }
 
 // applyQuickly applies, here and now, the updates at the head of the queue that only fill memory. It stops
@@ -174,6 +217,10 @@ func (d *disk) finish(p pendingUpdate) {
 		delete(d.applied, u.State.Range.ID)
 	} else if u != nil {
 		d.applied[u.State.Range.ID] = u.State.Index
+	}
+	if u := p.update; u != nil && u.Absorbed != nil {
+		delete(d.applied, u.Absorbed.ID)
+		d.erased[u.Absorbed.ID] = true
 	}
 	p.then()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/storage/checkpoint"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -24,8 +25,14 @@ type scriptedNode struct {
 	now    time.Duration
 	writes int // How many the host has started.
 
+<<<<<<< HEAD
 	hasStoreAside bool
 	checkEvery    time.Duration
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	store      *store.Store
+	finishLast func() // It finishes the last write after all.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func newScriptedNode(t *testing.T) *scriptedNode {
@@ -36,6 +43,7 @@ func newScriptedNode(t *testing.T) *scriptedNode {
 	n.Halt(err)
 	rows, err := store.Open(store.Options{FS: fs, Dir: "store", Logger: logger})
 	n.Halt(err)
+	n.store = rows
 	t.Cleanup(func() { n.Halt(rows.Close()) })
 	n.startHost(n, fs, log, rows)
 	return n
@@ -52,9 +60,16 @@ func (n *scriptedNode) startHost(shell multiraft.Shell, fs vfs.FS, log *raftlog.
 	n.Halt(err)
 }
 
-func (n *scriptedNode) Send(cell.NodeID, []byte)        {}
-func (n *scriptedNode) Changed()                        {}
-func (n *scriptedNode) Background(func() error, func()) { n.writes++ }
+func (n *scriptedNode) Send(cell.NodeID, []byte) {}
+func (n *scriptedNode) Changed()                 {}
+
+func (n *scriptedNode) Background(work func() error, then func()) {
+	n.writes++
+	n.finishLast = func() {
+		n.Halt(work())
+		then()
+	}
+}
 
 func (n *scriptedNode) Halt(err error) {
 	if err != nil {
@@ -107,4 +122,20 @@ func TestAPauseIsNotBlamedOnTheDisk(t *testing.T) {
 	n.iterate(time.Millisecond)
 	n.now += 2 * time.Second
 	n.expectHungAfter(time.Second)
+}
+
+func TestALongSpillIsAHungDiskOnlyOnceTheBuffersFillBehindIt(t *testing.T) {
+	n := newScriptedNode(t)
+	n.iterate(time.Millisecond)
+	n.finishLast()
+	entry := eval.AppendEffects(nil, &eval.Effects{Changes: []eval.Change{{Row: eval.Row{Value: make([]byte, 10_000)}}}})
+	for _, fullness := range []float64{1, store.Pressed} {
+		for n.store.Fullness() < fullness {
+			n.Halt(n.store.Apply([]store.Update{{Effects: [][]byte{entry}}}))
+		}
+		n.runFor(2 * time.Second)
+		if hung := n.host.StatusReport().DiskHung; n.writes != 2 || hung != (fullness == store.Pressed) {
+			t.Errorf("at a fullness of %v, after %d writes, DiskHung is %v", fullness, n.writes, hung)
+		}
+	}
 }

@@ -47,32 +47,46 @@ type fitness struct {
 func (f *fitness) impaired() bool { return f.space != Roomy || f.leaving }
 
 // NoteCPU tells the host how long its process has had to wait for a processor.
-func (h *Host) NoteCPU(sample sickness.CPUSample) { h.detector.NoteCPU(sample) }
+func (n *nodeState) NoteCPU(sample sickness.CPUSample) { n.detector.NoteCPU(sample) }
+
+// SetClients tells the host how many clients are connected to the node.
+func (n *nodeState) SetClients(clients int) { n.peers.SetClients(clients) }
 
 // NoteRoundTrip takes a slow round trip to a peer, which the transport has kept the heartbeats from suffering.
-func (h *Host) NoteRoundTrip(peer cell.NodeID, roundTrip time.Duration) {
-	h.detector.NoteRoundTrip(peer, roundTrip)
+func (n *nodeState) NoteRoundTrip(peer cell.NodeID, roundTrip time.Duration) {
+	n.detector.NoteRoundTrip(peer, roundTrip)
+}
+
+// reviewFitness updates what the node's heartbeats say of it, and reports whether its sickness has changed.
+func (n *nodeState) reviewFitness(waits sickness.DiskWaits, load admission.LoadLevel) (changed bool) {
+	n.fitness.wrongClock = n.clock.WallIsWrong(n.reading)
+	changed = n.reviewSickness(waits)
+	n.peers.SetFitness(n.fitness.advertised())
+	n.peers.SetLoadLevel(load)
+	return changed
 }
 
 // reviewSickness brings the verdict on this node up to date. The heartbeats of a sick node say that it is unfit. Its
 // leaders then transfer their leaderships, no leader transfers one to it, and it campaigns only if no other node does.
-func (h *Host) reviewSickness() {
-	now := h.now.Mono
-	waits := h.diskWaits()
-	h.detector.NoteDiskWaits(now, waits, h.diskLeeway())
-	h.detector.Advance(now, time.Duration(h.peers.Distance()))
-	verdict := h.detector.Sickness(now)
+func (n *nodeState) reviewSickness(waits sickness.DiskWaits) (changed bool) {
+	now := n.now.Mono
+	if n.peers.SomePeerIsHurt() {
+		n.detector.NoteOverloadedPeer(now)
+	}
+	n.detector.NoteDiskWaits(now, waits, n.diskLeeway())
+	n.detector.Advance(now, time.Duration(n.peers.Distance()))
+	verdict := n.detector.Sickness(now)
 	switch {
-	case verdict == h.fitness.sickness:
-		return
+	case verdict == n.fitness.sickness:
+		return false
 	case verdict == "":
-		h.config.Logger.Info("this node is well again, and may lead")
+		n.config.Logger.Info("this node is well again, and may lead")
 	default:
-		h.config.Logger.Warn("this node is sick, and gives up its leaderships", "reason", verdict,
+		n.config.Logger.Warn("this node is sick, and gives up its leaderships", "reason", verdict,
 			"log_wait", waits.Log, "store_wait", waits.Store)
 	}
-	h.fitness.sickness = verdict
-	h.changed = true
+	n.fitness.sickness = verdict
+	return true
 }
 
 // longPause is the lateness of the event loop after which waits for the disk are timed afresh. When a paused process
@@ -93,13 +107,19 @@ func (h *Host) diskWaits() sickness.DiskWaits {
 	}
 	return sickness.DiskWaits{
 		Log:   waitSince(d.syncing),
+<<<<<<< HEAD
 		Store: max(read, waitSince(min(d.applying, d.spilling, d.behindSince()))),
 		Read:  read,
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		Store: waitSince(min(d.applying, d.spilling, d.behindSince())),
+=======
+		Store: waitSince(min(d.applying, d.pressedSince(), d.behindSince())),
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 }
 
 // diskLeeway allows for the waits of a write that is ready to begin, or has ended.
-func (h *Host) diskLeeway() time.Duration { return 3 * h.peers.Crowding() }
+func (n *nodeState) diskLeeway() time.Duration { return 3 * n.peers.Crowding() }
 
 // advertised returns what the node's heartbeats say of it.
 func (f *fitness) advertised() liveness.Fitness {

@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/liveness"
 	"github.com/cellstone/cellstone/internal/replication/message"
+	"github.com/cellstone/cellstone/internal/replication/rounds"
 )
 
 // fullFrame is the size at which a frame goes without waiting for the end of
@@ -15,8 +16,8 @@ import (
 const fullFrame = wire.MaxOpenFrameSize
 
 // dawdle is how long unhurried messages wait for a frame to share. Under load they
-// would otherwise double the frames, and so the wake-ups.
-const dawdle = 5 * time.Millisecond
+// would otherwise double the frames, and so the wake-ups. It is long enough for the next paced round to carry them.
+const dawdle = rounds.MaxTick + 2*time.Millisecond
 
 // An outbox gathers a turn's messages into one frame for each peer.
 type outbox struct {

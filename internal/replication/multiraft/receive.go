@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
+	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/snapshot"
 )
 
@@ -38,12 +39,31 @@ func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
 			// This node cannot yet say what it has, and the sender will try again.
 		case m.Raft != nil && !timeKnown && h.needsPeersTime(m.Range):
 			// Raft recovers from this as from any lost message.
+		case replica.IsFirstPreVote(m.Raft) && h.roster.byID[m.Range] == nil:
+			h.earlyPreVotes = append(h.earlyPreVotes, earlyPreVote{from, m})
 		case m.Raft != nil:
 			h.receiveRaft(from, m.Range, m.Raft)
 		default:
 			h.receiveNotice(from, m.Range, m.Notice)
 		}
 	}
+}
+
+// An earlyPreVote is from a new range that has no replica here. It usually comes in the frame that commits the split which
+// makes that replica. Answering at once would cost the new range a whole backoff without a leader.
+type earlyPreVote struct {
+	from cell.NodeID
+	message.Message
+}
+
+// receiveEarlyPreVotes is called once the replicas have applied what is committed.
+func (h *Host) receiveEarlyPreVotes() {
+	for _, m := range h.earlyPreVotes {
+		if _, reserved := h.roster.reserved[m.Range]; !reserved {
+			h.receiveRaft(m.from, m.Range, m.Raft)
+		}
+	}
+	h.earlyPreVotes = nil
 }
 
 // Lost says that the connection from a node has ended. It must be called
@@ -58,11 +78,10 @@ func (h *Host) Lost(node cell.NodeID) {
 }
 
 func (h *Host) receiveSnapshot(from cell.NodeID, m *snapshot.Message) {
-	switch m.Step {
-	case snapshot.Offer, snapshot.Chunk, snapshot.LastChunk:
+	if m.Step.ForReceiver() {
 		h.receiver.Receive(from, m)
-	default:
-		h.sender.Receive(m)
+	} else {
+		h.sender.Receive(from, m)
 	}
 }
 

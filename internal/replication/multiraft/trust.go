@@ -26,6 +26,27 @@ func (h *Host) announceTrust() {
 // or zero if this process knows of no such time.
 func (h *Host) TrustOf(node cell.NodeID) uint64 { return h.trusts[node] }
 
+// A mapCheck has all that mapForbidsServing depends on. Maps never change in place.
+type mapCheck struct {
+	known, confirmed *cell.Map
+	generation       cell.Generation
+	epoch            cell.TrustEpoch
+	term             uint64
+	leads            bool
+}
+
+// mapForbidsServing is asked for every request, so it searches the maps only when something has changed.
+func (h *Host) mapForbidsServing(s *seat) bool {
+	own := s.Range()
+	_, term := s.Leader()
+	check := mapCheck{h.known, h.confirmed, own.Generation, own.TrustEpoch, term, s.Leads()}
+	if check != s.allowedBy && (h.missedSplit(s) || h.awaitsMap(s) || s.Leads() && h.missedMove(s)) {
+		return true
+	}
+	s.allowedBy = check
+	return false
+}
+
 // awaitsMap reports whether a range has been trusted, and the node's map does not yet show that all its keys are still
 // its own. It may have missed a split, and then another range serves some of them, or has a later copy. The controller
 // records the trust only once the range has repeated such splits. See journal/1271.
@@ -51,7 +72,7 @@ func (h *Host) missedSplit(s *seat) bool {
 		return false
 	}
 	p, ok := h.confirmed.RangeAt(own.Bounds)
-	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last
+	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last && own.Merged <= p.Generation // Or else the map lacks a merge.
 }
 
 // missedMove reports whether the controller's map has a later generation than a replica, in the replica's trust epoch or

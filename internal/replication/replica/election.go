@@ -140,7 +140,7 @@ func (r *Replica) watchLeader() {
 		r.raft.ForgetLeader()
 	}
 	e, now := &r.election, r.now()
-	if !r.mayCampaign() {
+	if !r.mayCampaign() || r.isStuck() {
 		e.scheduled, e.tries = false, 0
 		if r.Yields() {
 			r.wakeBy(r.learner.Until)
@@ -283,3 +283,6 @@ func (r *Replica) Succeed(leads bool) {
 		r.election.postpone(r.now(), r.span(voteBackoff), r.env.Host.Random())
 	}
 }
+
+// IsFirstPreVote reports whether a message, which may be nil, is from a candidate whose range has no entries yet.
+func IsFirstPreVote(m *pb.Message) bool { return m.GetType() == pb.MsgPreVote && m.GetIndex() == 1 }

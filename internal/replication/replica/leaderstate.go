@@ -49,6 +49,12 @@ type leaderState struct {
 
 	catchUpCredit uint64 // Bytes; see catchup.go.
 
+	freezing freezing // See freeze.go.
+
+	// See merge.go.
+	sealing sealing
+	merging uint64 // The index of a merge that the evaluator does not have yet, or zero.
+
 	commits commitWatch // See space.go.
 
 	// Changes of shape and of leader; see reshape.go.
@@ -68,6 +74,7 @@ type leaderState struct {
 
 	asleep    bool
 	stirred   bool // Something has happened since the last tick.
+	polled    bool // That includes a request of a stream's. The next will come soon, and repair what heartbeats would.
 	nextTick  time.Duration
 	uncounted int              // Ticks since the last that Raft was given; see tickRaft.
 	committed uint64           // At the last tick.
@@ -154,7 +161,10 @@ func (t *leaderState) tick() {
 	}
 	t.stirred, t.nextTick = false, r.now()+r.tickEvery()
 	t.probed = t.probed[:0]
-	t.tickRaft()
+	if !t.polled || !t.settled() {
+		t.tickRaft()
+	}
+	t.polled = false
 	if r.drain(); r.leaderState != t {
 		return
 	}
@@ -211,10 +221,12 @@ func (r *Replica) Chores() {
 	if t.eval.SweepDue() {
 		t.stir()
 	}
-	if r.drain(); r.leaderState == t && r.now()-r.checked >= r.env.ConsistencyCheckEvery && t.successor == 0 && !t.livesOnReserve() {
-		r.checked = r.now()
-		t.proposed(r.raft.Propose([]byte{entryConsistencyCheck}))
-		t.stir()
+	if r.drain(); r.leaderState == t && t.successor == 0 && !t.livesOnReserve() {
+		if mark := r.dueCheck(); mark != nil {
+			r.checked = r.now()
+			t.proposed(r.raft.Propose(mark))
+			t.stir()
+		}
 	}
 }
 
@@ -284,7 +296,11 @@ func (t *leaderState) checkAmnesia(rejection *pb.Message) {
 func (r *Replica) sendSnapshot(to cell.ReplicaID) {
 	if t := r.leaderState; (t != nil || r.lead == 0) && slices.Contains(r.state.Range.Members(), to) {
 		repair := slices.Contains(r.state.Range.Voters(), to) || t != nil && t.goal != nil && t.goal.Repair
-		r.env.Host.SendSnapshot(snapshot.Request{Range: r.state.Range.ID, To: to, Repair: repair, Needed: r.needs(to)})
+		req := snapshot.Request{Range: r.state.Range.ID, To: to, Repair: repair, Needed: r.needs(to)}
+		if t != nil {
+			t.allowFrozen(&req)
+		}
+		r.env.Host.SendSnapshot(req)
 	}
 }
 

@@ -41,10 +41,14 @@ func (r *Replica) Order(order cell.Order) {
 	}
 }
 
-// mayReshape allows one change at a time, and none until a tick after the last,
-// by when the followers have applied it and can campaign.
 func (t *leaderState) mayReshape() bool {
-	return t.eval != nil && t.successor == 0 && !t.needsBarrier() && t.reshaping <= min(t.committed, t.replica.stored)
+	return t.isBetweenChanges() && t.replica.state.Range.SealedFor == 0
+}
+
+// isBetweenChanges allows one change at a time, and none until a tick after the last,
+// by when the followers have applied it and can campaign.
+func (t *leaderState) isBetweenChanges() bool {
+	return t.eval != nil && t.successor == 0 && !t.needsBarrier() && t.storeHasOpening() && t.reshaping <= min(t.committed, t.replica.stored)
 }
 
 // needsBarrier reports whether the leader has applied a joint configuration, and has proposed no barrier since.

@@ -38,3 +38,10 @@ func (p *probation) restart(now time.Duration, reason cell.Sickness) {
 	p.reason = reason
 	p.end = now + p.length
 }
+
+// forgetRelapses makes the latest probation as short as a first one.
+func (p *probation) forgetRelapses() {
+	if extra := p.length - firstProbation; extra > 0 {
+		p.length, p.end = firstProbation, p.end-extra
+	}
+}

@@ -108,6 +108,8 @@ type Detector struct {
 	onset     onset
 	hungUntil time.Duration
 
+	neededUntil time.Duration // See NoteOverloadedPeer.
+
 	usualRTT         time.Duration
 	networkDelay     time.Duration // See updateNetworkDelay.
 	nextNetworkDelay time.Duration // That of the next slower link.
@@ -258,7 +260,7 @@ func (d *Detector) judge(now time.Duration, m measurement) {
 	bucket := &d.buckets[m.resource]
 	peersDelay, hasPeers := d.peersDelay(m.resource)
 	standsOut := hasPeers && m.delay > slowFactor*max(peersDelay, m.localDelay)
-	if !standsOut || m.delay <= harmless[m.resource] || m.ownLoad {
+	if !standsOut || m.delay <= d.tolerated(now, m.resource) || m.ownLoad {
 		*bucket = max(0, *bucket-1)
 		return
 	}

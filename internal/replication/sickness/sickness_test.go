@@ -471,3 +471,28 @@ func TestADiskThatStaysHungIsSickWhateverThePeersReport(t *testing.T) {
 		r.expectEverSick(cell.SlowDisk, cell.SlowDisk)
 	}
 }
+
+func TestAMildDelayIsToleratedWhileAPeerIsOverloaded(t *testing.T) {
+	for syncTime, want := range map[time.Duration]cell.Sickness{20 * ms: "", 50 * ms: cell.SlowDisk} {
+		r := newRig(t, 3)
+		r.machines[0].NoteOverloadedPeer(r.now)
+		r.machines[0].syncTime = syncTime
+		r.run(neededMemory - time.Second)
+		r.expectEverSick(want)
+		r.run(3 * time.Second)
+		r.expectEverSick(cell.SlowDisk)
+	}
+}
+
+func TestAnOverloadedPeerCutsALongProbationShort(t *testing.T) {
+	var d Detector
+	var now time.Duration
+	for range 5 {
+		now = d.probation.end
+		d.probation.restart(now, cell.SlowDisk)
+	}
+	d.NoteOverloadedPeer(now + time.Second)
+	if d.Sickness(now+firstProbation-ms) == "" || d.Sickness(now+firstProbation) != "" {
+		t.Errorf("the probation lasts for %v", d.probation.end-now)
+	}
+}

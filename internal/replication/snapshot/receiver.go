@@ -30,6 +30,12 @@ type Receiver struct {
 	installer Installer
 	transfers []*incoming
 
+	// Self is the node, which is no source of its own pieces.
+	Self cell.NodeID
+
+	arrivals   []*arrival
+	assemblies []*assembly
+
 	// outgrown holds the ranges whose snapshots have lately run out of room. An offer's size is only an estimate, and
 	// without this a sender whose estimate is too low would fill the disk again and again.
 	outgrown map[cell.RangeID]overrun
@@ -52,18 +58,29 @@ type overrun struct {
 
 const overrunKept = time.Minute
 
-type incoming struct {
-	id       uint64
-	from     cell.NodeID
+// An arrival is a replica that is being received, in one transfer or in pieces.
+type arrival struct {
 	state    *store.State
-	staged   *store.Import
 	size     uint64 // As it was offered.
 	received uint64
 	needed   bool
+}
+
+type incoming struct {
+	*arrival
+	id       uint64
+	from     cell.NodeID
+	staged   *store.Import
+	bytes    uint64
 	seq      uint64
 	busy     bool // The import is being written or installed.
 	lost     bool
 	deadline time.Duration
+
+	// These are set if it is a piece.
+	of     *assembly
+	source *source
+	piece  int
 }
 
 // NewReceiver returns a Receiver.
@@ -85,10 +102,11 @@ func (r *Receiver) NoRoomFor() (ranges []cell.RangeID) {
 	return ranges
 }
 
-// Receive takes an Offer, Chunk or LastChunk.
+// Receive takes a message whose step is ForReceiver.
 func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 	i := slices.IndexFunc(r.transfers, func(t *incoming) bool { return t.id == m.Transfer })
 	switch {
+<<<<<<< HEAD
 	case i < 0 && m.Step == Offer && r.accepts(m.State) && r.fits(m):
 		t := &incoming{id: m.Transfer, from: from, state: m.State, size: m.Size, needed: m.Needed}
 		t.staged = r.store.Import(r.node.Random(), *m.State)
@@ -97,16 +115,29 @@ func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 		r.answer(t, Pull)
 	case i < 0 && m.Step == Offer && r.isFreeFor(m.State) && !r.installer.Wants(m.State):
 		r.node.SendSnapshotMessage(from, &Message{Step: Unwanted, Transfer: m.Transfer})
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	case i < 0 && m.Step == Offer && r.accepts(m.State) && r.fits(m):
+		t := &incoming{id: m.Transfer, from: from, state: m.State, size: m.Size, needed: m.Needed}
+		t.staged = r.store.Import(r.node.Random(), *m.State)
+		r.transfers = append(r.transfers, t)
+		delete(r.tooLarge, m.State.Range.ID)
+		r.answer(t, Pull)
+=======
+	case i < 0 && m.Step == Offer:
+		r.consider(from, m)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	case i < 0:
-		if m.Step == Offer && r.accepts(m.State) && r.sizeOf(m) >= r.room(m.State, m.Needed) {
-			r.tooLarge[m.State.Range.ID] = refusal{size: r.sizeOf(m), until: r.node.Now() + overrunKept}
-		}
 		r.node.SendSnapshotMessage(from, &Message{Step: Declined, Transfer: m.Transfer})
+	case m.Step == Busy || m.Step == Absent:
+		if t := r.transfers[i]; t.of != nil {
+			t.lost, t.source.absent = true, m.Step == Absent
+		}
 	case m.Step != Offer && m.Seq == r.transfers[i].seq && !r.transfers[i].busy:
 		r.stage(r.transfers[i], m)
 	}
 }
 
+<<<<<<< HEAD
 func (r *Receiver) accepts(state *store.State) bool {
 	return r.isFreeFor(state) && r.installer.Wants(state)
 }
@@ -114,13 +145,60 @@ func (r *Receiver) accepts(state *store.State) bool {
 func (r *Receiver) isFreeFor(state *store.State) bool {
 	sameRange := func(t *incoming) bool { return t.state.Range.ID == state.Range.ID }
 	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func (r *Receiver) accepts(state *store.State) bool {
+	sameRange := func(t *incoming) bool { return t.state.Range.ID == state.Range.ID }
+	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange) && r.installer.Wants(state)
+=======
+func (r *Receiver) consider(from cell.NodeID, offer *Message) {
+	r.dropSuperseded(offer)
+	switch state := offer.State; {
+	case !r.hasPlaceFor(offer) || !r.installer.Wants(state):
+	case !r.fits(offer):
+		if r.sizeOf(offer) >= r.room(state, offer.Needed) {
+			r.tooLarge[state.Range.ID] = refusal{size: r.sizeOf(offer), until: r.node.Now() + overrunKept}
+		}
+	case offer.Piece.Of == 0:
+		t := &incoming{arrival: r.admit(offer), id: offer.Transfer, from: from, staged: r.store.Import(r.node.Random(), *state)}
+		r.transfers = append(r.transfers, t)
+		r.answer(t, Pull)
+		return
+	case offer.Piece.Valid(state.Range.Bounds):
+		r.assemble(offer)
+	}
+	r.node.SendSnapshotMessage(from, &Message{Step: Declined, Transfer: offer.Transfer})
+}
+
+func (r *Receiver) admit(offer *Message) *arrival {
+	a := &arrival{state: offer.State, size: offer.Size, needed: offer.Needed}
+	r.arrivals = append(r.arrivals, a)
+	delete(r.tooLarge, offer.State.Range.ID)
+	return a
+}
+
+func (r *Receiver) dismiss(a *arrival) {
+	r.arrivals = slices.DeleteFunc(r.arrivals, func(other *arrival) bool { return other == a })
+}
+
+func (r *Receiver) hasPlaceFor(offer *Message) bool {
+	ahead := 0
+	for _, a := range r.arrivals {
+		if a.state.Range.ID == offer.State.Range.ID {
+			return false
+		}
+		if a.size < largeReplica || a.size/farSmaller < offer.Size {
+			ahead++
+		}
+	}
+	return ahead < maxActive && len(r.arrivals) < 2*maxActive
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // fits reports whether the disk has room for an offered snapshot, beside the rest of those that are under way.
 func (r *Receiver) fits(offer *Message) bool {
 	size := r.sizeOf(offer)
-	for _, t := range r.transfers {
-		size += t.size - min(t.size, t.received)
+	for _, a := range r.arrivals {
+		size += a.size - min(a.size, a.received)
 	}
 	return size < r.room(offer.State, offer.Needed)
 }
@@ -142,6 +220,10 @@ func (r *Receiver) stage(t *incoming, m *Message) {
 	t.busy = true
 	t.seq++
 	t.received += uint64(len(m.Data))
+	t.bytes += uint64(len(m.Data))
+	if t.of != nil {
+		t.of.progressed, t.source.absent = r.node.Now(), false
+	}
 	var damaged, noSpace bool
 	r.node.Background(func() error {
 		err := t.staged.Add(m.Data)
@@ -159,12 +241,17 @@ func (r *Receiver) stage(t *incoming, m *Message) {
 		case noSpace || r.room(t.state, t.needed) == 0:
 			r.outgrown[t.state.Range.ID] = overrun{received: t.received, until: r.node.Now() + overrunKept}
 			r.tooLarge[t.state.Range.ID] = refusal{size: 2 * t.received, until: r.node.Now() + overrunKept}
+			r.abandon(t)
+		case damaged || t.of != nil && t.of.dropped:
 			r.discard(t)
-		case damaged || !r.installer.Wants(t.state):
-			r.discard(t)
+		case !r.installer.Wants(t.state):
+			r.abandon(t)
 		case m.Step == Chunk:
 			t.busy = false
 			r.answer(t, Pull)
+		case t.of != nil:
+			t.of.staged = append(t.of.staged, t.staged)
+			r.end(t, Installed)
 		default:
 			r.installer.Install(t.state, t.staged, func() { r.end(t, Installed) })
 		}
@@ -176,13 +263,28 @@ func (r *Receiver) answer(t *incoming, step Step) {
 	r.node.SendSnapshotMessage(t.from, &Message{Step: step, Transfer: t.id, Seq: t.seq})
 }
 
+// abandon is discard, and gives up the other pieces too.
+func (r *Receiver) abandon(t *incoming) {
+	if r.discard(t); t.of != nil {
+		r.drop(t.of)
+	}
+}
+
 func (r *Receiver) discard(t *incoming) {
+	if t.of != nil {
+		t.of.giveBack(t, r.node.Now())
+	}
 	r.node.Background(t.staged.Discard, func() {})
 	r.end(t, Declined)
 }
 
 func (r *Receiver) end(t *incoming, step Step) {
 	r.transfers = slices.DeleteFunc(r.transfers, func(other *incoming) bool { return other == t })
+	if t.of != nil {
+		t.source.fetching--
+	} else {
+		r.dismiss(t.arrival)
+	}
 	r.answer(t, step)
 }
 
@@ -195,13 +297,18 @@ func (r *Receiver) Lost(node cell.NodeID) {
 	}
 }
 
-// Work drops the transfers that have stalled.
-func (r *Receiver) Work() {
+// Work drops the transfers that have stalled, and fetches pieces. It returns the sooner of wake and the time at which
+// it has more to fetch.
+func (r *Receiver) Work(wake time.Duration) time.Duration {
 	maps.DeleteFunc(r.outgrown, func(_ cell.RangeID, o overrun) bool { return r.node.Now() >= o.until })
 	maps.DeleteFunc(r.tooLarge, func(_ cell.RangeID, f refusal) bool { return r.node.Now() >= f.until })
 	for _, t := range slices.Clone(r.transfers) {
-		if !t.busy && (t.lost || r.node.Now() >= t.deadline) {
+		if !t.busy && (t.lost || r.node.Now() >= t.deadline || t.of != nil && t.of.dropped) {
 			r.discard(t)
 		}
 	}
+	for _, a := range slices.Clone(r.assemblies) {
+		wake = r.advance(a, wake)
+	}
+	return wake
 }

@@ -16,7 +16,14 @@ type Request struct {
 	Repair bool // Count it as repair, not as balancing.
 	Needed bool // The range has no majority without that replica.
 
+<<<<<<< HEAD
 	Unwanted bool // In a request that has finished: the transfer ended with that step.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// Only a leader sets these, and only it offers copies in pieces.
+	LogStart    uint64 // Its log has every entry after this.
+	OldestOffer uint64 // The lowest index of a frozen replica that it may offer.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A Sender serves a node's outgoing snapshots, in order, at a bounded rate.
@@ -29,6 +36,13 @@ type Sender struct {
 	transfers    []*outgoing
 	nextChunk    time.Duration
 	catchingUpTo time.Duration
+	frozen       []*frozen
+	extraLog     uint64
+
+	// PieceSize is about the least that a piece holds. A replica of twice that size is copied in pieces, if
+	// ProposeFreeze reports that Freeze is about to be called for it.
+	PieceSize     uint64
+	ProposeFreeze func(cell.RangeID) bool
 
 	// SizeOf estimates the size that an offer states. If it is nil, offers state zero. It runs in the background.
 	SizeOf func(keyspace.Bounds) (uint64, error)
@@ -40,6 +54,8 @@ type outgoing struct {
 	Request
 	id       uint64
 	export   *store.Export
+	of       *frozen // Nil unless it is a piece.
+	size     uint64  // As it was offered, if it goes whole.
 	started  bool
 	busy     bool // The export is being read.
 	pulled   bool
@@ -50,18 +66,30 @@ type outgoing struct {
 
 // NewSender returns a Sender that calls finished once for each transfer.
 func NewSender(node Node, s *store.Store, rate int64, finished func(Request)) *Sender {
-	return &Sender{node: node, store: s, rate: rate, finished: finished}
+	return &Sender{node: node, store: s, rate: rate, finished: finished, PieceSize: DefaultPieceSize}
 }
 
 // Send queues a transfer, unless the same one is under way.
 func (s *Sender) Send(req Request) {
-	if !slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Range == req.Range && t.To == req.To }) {
+	if !slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Range == req.Range && t.To == req.To && t.of == nil }) {
 		s.transfers = append(s.transfers, &outgoing{Request: req, id: s.node.Random()})
 	}
 }
 
+<<<<<<< HEAD
 // Receive takes a Pull, Installed, Declined or Unwanted.
 func (s *Sender) Receive(m *Message) {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// Receive takes a Pull, Installed or Declined.
+func (s *Sender) Receive(m *Message) {
+=======
+// Receive takes a Fetch, Pull, Installed or Declined.
+func (s *Sender) Receive(from cell.NodeID, m *Message) {
+	if m.Step == Fetch {
+		s.fetch(from, m)
+		return
+	}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	i := slices.IndexFunc(s.transfers, func(t *outgoing) bool { return t.id == m.Transfer && !t.failed })
 	if i < 0 {
 		return
@@ -102,6 +130,10 @@ func (s *Sender) fail(t *outgoing) {
 
 func (s *Sender) end(t *outgoing) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(other *outgoing) bool { return other == t })
+	if t.of != nil {
+		t.of.users--
+		return
+	}
 	if t.export != nil {
 		s.node.Background(t.export.Close, func() {})
 	}
@@ -111,12 +143,14 @@ func (s *Sender) end(t *outgoing) {
 // Work moves every transfer along. It returns the sooner of wake and the time
 // at which it has more to do.
 func (s *Sender) Work(wake time.Duration) time.Duration {
-	now, active := s.node.Now(), 0
+	now, active, large := s.node.Now(), 0, 0
 	for _, t := range slices.Clone(s.transfers) {
 		switch {
 		case t.busy:
-		case !t.started && active < maxActive:
-			s.offer(t)
+		case !t.started && (active < maxActive || active == large && active < 2*maxActive):
+			if s.offer(t); !t.busy {
+				wake = min(wake, t.deadline)
+			}
 		case t.pulled && now >= s.nextChunk && s.waitedLongest(t):
 			s.sendChunk(t)
 		case t.pulled:
@@ -127,11 +161,13 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 		case t.started:
 			wake = min(wake, t.deadline)
 		}
-		if t.started && !t.failed {
-			active++
+		if t.started && !t.failed && t.of == nil {
+			if active++; t.size >= largeReplica {
+				large++
+			}
 		}
 	}
-	return wake
+	return s.closeUnused(wake)
 }
 
 // waitedLongest makes transfers take turns. One that always lost to another
@@ -141,12 +177,14 @@ func (s *Sender) waitedLongest(t *outgoing) bool {
 }
 
 func (s *Sender) offer(t *outgoing) {
-	t.started = true
+	if t.started = true; s.offerFrozen(t) {
+		return
+	}
 	var size uint64
 	s.read(t, func() (err error) {
 		t.export, err = s.store.Export(t.Range)
-		if t.export != nil && s.SizeOf != nil {
-			size, err = s.SizeOf(t.export.State.Range.Bounds)
+		if t.export != nil {
+			size, err = s.sizeOf(t.export)
 		}
 		return err
 	}, func() {
@@ -155,13 +193,29 @@ func (s *Sender) offer(t *outgoing) {
 			s.fail(t)
 			return
 		}
+		if s.isWorthDividing(t, size) && s.ProposeFreeze(t.Range) {
+			s.fail(t) // Raft asks again.
+			return
+		}
+		t.size = size
 		s.send(t, &Message{Step: Offer, State: &t.export.State, Size: size, Needed: t.Needed})
 	})
 }
 
+func (s *Sender) sizeOf(export *store.Export) (uint64, error) {
+	if s.SizeOf == nil {
+		return 0, nil
+	}
+	return s.SizeOf(export.State.Range.Bounds)
+}
+
 func (s *Sender) sendChunk(t *outgoing) {
-	t.pulled, s.catchingUpTo = false, s.node.Now()+catchUp
-	s.nextChunk = s.node.Now() + s.chunkTime()
+	if t.of != nil {
+		s.keep(t.of)
+	}
+	t.pulled, s.catchingUpTo = false, max(s.catchingUpTo, s.node.Now()+catchUp)
+	charged := s.chunkTime()
+	s.nextChunk = s.node.Now() + charged
 	m := &Message{Step: Chunk, Seq: t.seq}
 	s.read(t, func() (err error) {
 		m.Data, err = t.export.Next(chunkSize)
@@ -169,6 +223,9 @@ func (s *Sender) sendChunk(t *outgoing) {
 	}, func() {
 		if t.export.Done() {
 			m.Step, m.Digest = LastChunk, t.export.Digest()
+		}
+		if t.of != nil && len(m.Data) < chunkSize { // Many pieces are nearly empty.
+			s.nextChunk -= charged * time.Duration(chunkSize-len(m.Data)) / chunkSize
 		}
 		if t.Repair {
 			s.RepairBytes += uint64(len(m.Data))
@@ -205,8 +262,11 @@ func (s *Sender) send(t *outgoing, m *Message) {
 // Close releases the store. No background work may be running.
 func (s *Sender) Close() {
 	for _, t := range s.transfers {
-		if t.export != nil {
+		if t.export != nil && t.of == nil {
 			t.export.Close()
 		}
+	}
+	for _, f := range s.frozen {
+		f.export.Close()
 	}
 }

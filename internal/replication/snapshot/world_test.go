@@ -111,8 +111,7 @@ func (w *world) runUntil(done func() bool) {
 		for _, event := range events {
 			event()
 		}
-		w.receiver.Work()
-		if wake := w.sender.Work(w.now + time.Second); len(w.events) > 0 {
+		if wake := w.sender.Work(w.receiver.Work(w.now + time.Second)); len(w.events) > 0 {
 			w.now += tick
 		} else if !done() {
 			w.now = max(wake, w.now+tick)
@@ -155,6 +154,8 @@ func (w *world) Now() time.Duration { return w.now }
 
 func (w *world) Pressed() bool { return w.pressed }
 
+func (w *world) Hears(cell.NodeID) bool { return true }
+
 func (w *world) Random() uint64 {
 	w.random++
 	return w.random
@@ -175,7 +176,7 @@ func (n *testNode) SendSnapshotMessage(_ cell.NodeID, m *Message) {
 		if n == n.from {
 			n.receiver.Receive(1, m)
 		} else {
-			n.sender.Receive(m)
+			n.sender.Receive(2, m)
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -45,15 +44,21 @@ type inbound struct {
 // An inConn is one connection of an inbound.
 type inConn struct {
 	conn     net.Conn
+	reader   *bufio.Reader
 	arrivals *progressReader
 	next     uint64 // The number of its next frame. It is never above the inbound's.
 	used     bool   // A frame has arrived on it.
+
+	lend   Lender      // Nil if only its goroutine reads it.
+	onLoop bool        // The event loop is reading it.
+	unsent net.Buffers // What the loop could not write.
 }
 
 var errGoodbye = errors.New("the sender no longer needs this connection")
 
-// Serve reads a peer's connection, whose hello has been checked, until it ends.
-func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
+// Serve reads a peer's connection, whose hello has been checked, until it ends. Lend may be nil.
+func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello, lend Lender) {
+	c := &inConn{conn: conn, reader: reader, lend: lend}
 	from := cell.NodeID(hello.From)
 	process := cell.Process{Boot: cell.Boot(hello.Boot), Addr: hello.Addr}
 	if hello.Spare {
@@ -69,7 +74,13 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 			wire.Reject(conn, wire.RejectNotReady, "the conversation has ended, or there are too many spare connections")
 			return
 		}
+<<<<<<< HEAD
 		m.read(in, conn, reader, wire.WelcomeStamped(conn, m.config.Hello.Boot))
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		m.read(in, conn, reader, wire.WelcomePeer(conn, m.config.Hello.Boot))
+=======
+		m.read(in, c, wire.WelcomePeer(conn, m.config.Hello.Boot))
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return
 	}
 
@@ -86,19 +97,19 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 	err := wire.WelcomeStamped(conn, m.config.Hello.Boot)
 	m.awaitSaved(from, in)
 	<-in.turn
-	m.read(in, conn, reader, err)
+	c.reader = bufio.NewReaderSize(reader, wire.SmallFrameBuffer) // Spare connections are too many for such a buffer.
+	m.read(in, c, err)
 }
 
 // read delivers a connection's frames, unless its welcome has failed with err. The last of a conversation's connections to
 // end reports the end of the conversation.
-func (m *Mesh) read(in *inbound, conn net.Conn, reader io.Reader, err error) {
-	c := &inConn{conn: conn, arrivals: &progressReader{reader: reader, progress: func() {
-		if !in.superseded.Load() {
-			m.config.Deliver(in.from, nil, wire.Reservation{})
-		}
-	}}}
+func (m *Mesh) read(in *inbound, c *inConn, err error) {
+	conn := c.conn
+	c.arrivals = &progressReader{reader: c.reader, progress: func() { m.noteProgress(in, c) }}
 	for err == nil {
-		err = m.readFrame(in, c)
+		if err = m.readFrame(in, c); err == nil && c.lend != nil {
+			err = m.readOnLoop(in, c)
+		}
 	}
 	conn.Close()
 	m.config.Logger.Debug("a peer's connection ended", "node", in.from, "error", err)
@@ -176,15 +187,40 @@ func (m *Mesh) readFrame(in *inbound, c *inConn) error {
 	if err != nil {
 		return err
 	}
+	if isNumbered(kind) {
+		in.turn <- struct{}{}
+		defer func() { <-in.turn }()
+	}
+	return m.handleFrame(in, c, kind, body, reservation)
+}
+
+func isNumbered(kind wire.Kind) bool { return kind == wire.KindPeer || kind == wire.KindProcesses }
+
+// noteProgress tells the node that a frame is still arriving.
+func (m *Mesh) noteProgress(in *inbound, c *inConn) {
+	if !in.superseded.Load() {
+		m.handOver(in, c, nil, wire.Reservation{})
+	}
+}
+
+func (m *Mesh) handOver(in *inbound, c *inConn, messages []message.Message, reservation wire.Reservation) {
+	if c.onLoop {
+		m.config.DeliverOnLoop(in.from, messages)
+	} else {
+		m.config.Deliver(in.from, messages, reservation)
+	}
+}
+
+// handleFrame needs the conversation's turn if the frame is numbered.
+func (m *Mesh) handleFrame(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
 	c.used = true
-	if kind == wire.KindPeer || kind == wire.KindProcesses {
+	if isNumbered(kind) {
 		return m.deliverOnce(in, c, kind, body, reservation)
 	}
 	reservation.Release()
 	switch {
 	case kind == wire.KindPing:
-		_, err = c.conn.Write(pingFrame)
-		return err
+		return c.returnPing()
 	case kind == wire.KindSkip && len(body) == 8:
 		c.next = binary.BigEndian.Uint64(body)
 		return nil
@@ -196,8 +232,6 @@ func (m *Mesh) readFrame(in *inbound, c *inConn) error {
 
 // deliverOnce delivers c's next frame, unless another connection has.
 func (m *Mesh) deliverOnce(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
-	in.turn <- struct{}{}
-	defer func() { <-in.turn }()
 	number := c.next
 	c.next++
 	if number != in.next {
@@ -207,14 +241,14 @@ func (m *Mesh) deliverOnce(in *inbound, c *inConn, kind wire.Kind, body []byte, 
 		}
 		return nil
 	}
-	err := m.deliver(in, kind, body, reservation)
+	err := m.deliver(in, c, kind, body, reservation)
 	if err == nil {
 		in.next++
 	}
 	return err
 }
 
-func (m *Mesh) deliver(in *inbound, kind wire.Kind, body []byte, reservation wire.Reservation) error {
+func (m *Mesh) deliver(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
 	if in.superseded.Load() {
 		reservation.Release()
 		return errSuperseded
@@ -236,6 +270,6 @@ func (m *Mesh) deliver(in *inbound, kind wire.Kind, body []byte, reservation wir
 	if !in.isSaved() {
 		messages = slices.DeleteFunc(messages, isQuestion) // They are repeated until they are answered.
 	}
-	m.config.Deliver(in.from, messages, reservation)
+	m.handOver(in, c, messages, reservation)
 	return nil
 }

@@ -60,6 +60,7 @@ type link struct {
 	open   bool               // The peer has accepted it.
 
 	enqueuedAt time.Time // Of the latest frame.
+	sender     *outbound // Nil unless a conversation is running.
 }
 
 func newLink(m *Mesh, to cell.NodeID) *link {
@@ -81,8 +82,24 @@ func (l *link) enqueue(frame []byte) {
 	l.queue = append(l.queue, frame)
 	l.queued += len(frame)
 	l.enqueuedAt = time.Now()
+	sender := l.sender
 	l.mu.Unlock()
-	signal(l.filled)
+	if sender == nil || !sender.tryWrite() {
+		signal(l.filled)
+	}
+}
+
+func (l *link) setSender(o *outbound) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sender = o
+}
+
+// size returns the bytes in the queue.
+func (l *link) size() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queued
 }
 
 // follow ends the present connection if it goes to a predecessor of p. A dial of p's own address is left to finish.

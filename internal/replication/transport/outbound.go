@@ -92,6 +92,7 @@ type outbound struct {
 	end     context.CancelCauseFunc
 	dial    func(context.Context) (net.Conn, error) // For a spare connection.
 	changed chan struct{}                           // Wakes supervise.
+	timer   *time.Timer                             // So does this.
 	running sync.WaitGroup
 
 	mu      sync.Mutex
@@ -122,6 +123,10 @@ type outConn struct {
 	conn net.Conn
 	wake chan struct{}
 
+	writing     bool        // Its goroutine is.
+	unsent      net.Buffers // What tryWrite has left for that goroutine.
+	unsentTaken int64       // The bytes that it took from the link's queue for them.
+
 	next     uint64 // The number that the receiver will give to its next frame.
 	pings    []ping // Those that have not come back, the oldest first.
 	inFlight int    // The bytes that it has carried since the last ping that came back.
@@ -142,6 +147,8 @@ type ping struct {
 
 // run sends opening and then the link's frames, until the conversation ends. Conn took handshake to open.
 func (o *outbound) run(conn net.Conn, handshake time.Duration, opening []byte) error {
+	o.timer = time.NewTimer(lossMemory)
+	defer o.timer.Stop()
 	o.mu.Lock()
 	o.keep([][]byte{opening})
 	o.progressAt = time.Now()
@@ -150,16 +157,18 @@ func (o *outbound) run(conn net.Conn, handshake time.Duration, opening []byte) e
 	o.active = o.add(conn)
 	o.mu.Unlock()
 
-	timer := time.NewTimer(lossMemory)
-	defer timer.Stop()
+	o.link.setSender(o)
 	for o.ctx.Err() == nil {
 		select {
 		case <-o.ctx.Done():
 		case <-o.changed:
-		case <-timer.C:
+		case <-o.timer.C:
 		}
-		timer.Reset(o.supervise(time.Now()))
+		o.mu.Lock()
+		o.timer.Reset(o.supervise(time.Now()))
+		o.mu.Unlock()
 	}
+	o.link.setSender(nil)
 	o.running.Wait()
 	return context.Cause(o.ctx)
 }
@@ -187,6 +196,8 @@ func (o *outbound) remove(c *outConn, cause error) {
 	defer o.mu.Unlock()
 	o.conns = slices.DeleteFunc(o.conns, func(other *outConn) bool { return other == c })
 	o.releasePlaces()
+	o.link.mesh.queued.Add(-c.unsentTaken)
+	c.unsentTaken = 0
 	if o.active == c {
 		o.active = nil
 	}
@@ -201,6 +212,8 @@ func (o *outbound) write(ctx context.Context, c *outConn) error {
 	for {
 		o.mu.Lock()
 		frames, taken := o.nextWrite(c, time.Now())
+		frames, taken = append(c.unsent, frames...), taken+c.unsentTaken
+		c.unsent, c.unsentTaken, c.writing = nil, 0, true
 		active := o.active == c
 		retired := c.retired
 		o.mu.Unlock()
@@ -217,6 +230,10 @@ func (o *outbound) write(ctx context.Context, c *outConn) error {
 			_, err = c.conn.Write(goodbyeFrame)
 			return err
 		}
+
+		o.mu.Lock()
+		c.writing = false
+		o.mu.Unlock()
 
 		var filled chan struct{}
 		if active {
@@ -291,7 +308,9 @@ func prefix(frames [][]byte, size int) (_ [][]byte, bytes int) {
 
 // ping notes that c is about to send a ping, and returns its frame.
 func (o *outbound) ping(c *outConn, now time.Time) []byte {
-	if len(c.pings) == 0 {
+	if len(c.pings) == 0 && o.isCalm(now) {
+		o.timer.Reset(usualPolicy.delay)
+	} else if len(c.pings) == 0 {
 		signal(o.changed)
 	}
 	c.pings = append(c.pings, ping{next: c.next, bytes: c.unpingedBytes, sent: now})
@@ -300,6 +319,9 @@ func (o *outbound) ping(c *outConn, now time.Time) []byte {
 	c.unpingedBytes = 0
 	return pingFrame
 }
+
+// isCalm reports whether supervise has nothing to do unless a ping is late. Pings then wake no goroutine for it.
+func (o *outbound) isCalm(now time.Time) bool { return len(o.conns) == 1 && !now.Before(o.lossyUntil) }
 
 func (o *outbound) keep(frames [][]byte) {
 	for _, frame := range frames {
@@ -404,9 +426,8 @@ func (c *outConn) showsLoss(now time.Time) bool {
 }
 
 // supervise changes the connection if it has stalled, and opens and closes spare ones. It returns when to look again.
+// The caller holds mu.
 func (o *outbound) supervise(now time.Time) time.Duration {
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	policy := usualPolicy
 	if now.Before(o.lossyUntil) {
 		policy = lossyPolicy

@@ -64,6 +64,10 @@ type Config struct {
 	Deliver func(from cell.NodeID, messages []message.Message, reservation wire.Reservation)
 	Lost    func(from cell.NodeID)
 
+	// DeliverOnLoop takes the place of Deliver while a connection is lent to the event loop. It must handle the messages
+	// after all those that Deliver has been given.
+	DeliverOnLoop func(from cell.NodeID, messages []message.Message)
+
 	// Stalled, if set, is told of each long round trip that one connection has had while another carried its frames.
 	// Heartbeats do not show such a stall. It may block.
 	Stalled func(to cell.NodeID, roundTrip time.Duration)
@@ -164,7 +168,7 @@ func (m *Mesh) BootOf(node cell.NodeID) cell.Boot {
 	return m.boots[node]
 }
 
-// Send queues a frame.
+// Send writes a frame if that takes no waiting, and otherwise queues it.
 func (m *Mesh) Send(to cell.NodeID, frame []byte) {
 	m.mu.Lock()
 	l := m.outbound[to]

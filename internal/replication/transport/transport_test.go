@@ -81,7 +81,7 @@ func accept(m *Mesh, conn net.Conn) {
 	defer conn.Close()
 	reader := bufio.NewReader(conn)
 	if hello, err := wire.ReadHello(reader); err == nil {
-		m.Serve(conn, reader, hello)
+		m.Serve(conn, reader, hello, nil)
 	}
 }
 

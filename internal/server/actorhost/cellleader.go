@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"github.com/cellstone/cellstone/internal/jobs/loan"
-	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/spanmanager"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -19,6 +19,8 @@ type cellLeader struct {
 	agents  []actor.Agent
 	methods actor.Methods
 }
+
+func newCellLeader() *cellLeader { return &cellLeader{methods: actor.Methods{}} }
 
 type servant interface {
 	actor.Agent
@@ -49,20 +51,62 @@ func (c *cellLeader) Run(t *actor.Task) (err error) {
 	return err
 }
 
-func (l *Host) openCellLeader(t *actor.Task) (_ *cellLeader, err error) {
-	c := &cellLeader{methods: actor.Methods{}}
+// leaderTasks are a taskSet that keeps a cellLeader running while the node leads the metadata range.
+type leaderTasks struct {
+	taskSet
+	cellLeader *actor.Post[*cellLeader] // Nil unless the node leads the metadata range.
+}
+
+func (l *leaderTasks) startLeader(config Config, name string, open func(*actor.Task) (*cellLeader, error)) {
+	l.start(config, func(t *actor.Task) {
+		switch leads := l.leads(cell.GroupTable, 0); {
+		case leads && l.cellLeader == nil:
+			l.cellLeader = actor.Keep(t, config.Logger.With("actor", name), open)
+		case !leads && l.cellLeader != nil:
+			l.cellLeader.Stop()
+			l.cellLeader = nil
+		}
+	})
+}
+
+// Serve runs a valid call to one of the agents. It calls reply during some Run.
+func (l *leaderTasks) Serve(cmd kv.Command, reply func(kv.Result)) {
+	l.root.Go(func(t *actor.Task) { reply(l.call(t, &cmd)) })
+}
+
+func (l *leaderTasks) call(t *actor.Task, cmd *kv.Command) (result kv.Result) {
+	switch {
+	case !l.leads(cmd.Table, cmd.Position()):
+		return kv.Result{Code: kv.Moved}
+	case l.cellLeader == nil:
+		return kv.Result{Code: kv.Moved}
+	}
+	switch began, returned := l.cellLeader.Visit(t, func(t *actor.Task, c *cellLeader) { result = c.methods.Serve(t, cmd) }); {
+	case !began:
+		return kv.Result{Code: kv.NoQuorum}
+	case !returned:
+		return kv.Result{Code: kv.Interrupted}
+	}
+	return result
+}
+
+func (l *Host) openCellLeader(t *actor.Task) (*cellLeader, error) {
+	c := newCellLeader()
 	if l.config.Cell == fleet.DirectoryCell {
 		return c, l.staffDirectory(t, c)
 	}
-	var spanManager *spanmanager.Manager // Nil if the cell stands alone.
+	coldStart := false
 	if !l.config.Alone {
-		spanManager, err = l.openSpanManager(t)
-		err = c.add(spanManager, err)
+		spanManager, err := l.openSpanManager(t)
+		if err = c.add(spanManager, err); err != nil {
+			return nil, err
+		}
+		coldStart = !spanManager.Warm() // The range stays cold until the span manager runs.
 	}
-	if err == nil && l.config.Jobs != nil {
-		err = l.staffJobs(t, c, spanManager)
+	if l.config.Jobs == nil {
+		return c, nil
 	}
-	return c, err
+	return c, c.add(l.openSchedulers(t, coldStart))
 }
 
 func (l *Host) staffDirectory(t *actor.Task, c *cellLeader) error {
@@ -73,20 +117,7 @@ func (l *Host) staffDirectory(t *actor.Task, c *cellLeader) error {
 	return c.add(l.openBroker(t, func() []fleet.Cell { return d.Map().Cells }))
 }
 
-func (l *Host) staffJobs(t *actor.Task, c *cellLeader, spanManager *spanmanager.Manager) error {
-	cfg := l.config
-	s, err := l.openScheduler(t, spanManager)
-	if err = c.add(s, err); err == nil {
-		err = c.add(loan.OpenLender(t, loan.LenderConfig{Cell: cfg.Cell, Map: cfg.Jobs.Cell.Members, Scheduler: s, Rand: cfg.Rand, Logger: cfg.Logger}))
-	}
-	if err != nil || !cfg.Alone {
-		return err
-	}
-	own := []fleet.Cell{{Name: cfg.Cell, Duty: fleet.Active}}
-	return c.add(l.openBroker(t, func() []fleet.Cell { return own }))
-}
-
-func (l *Host) openBroker(t *actor.Task, cells func() []fleet.Cell) (*loan.Broker, error) {
+func (l *leaderTasks) openBroker(t *actor.Task, cells func() []fleet.Cell) (*loan.Broker, error) {
 	return loan.OpenBroker(t, loan.BrokerConfig{Home: l.config.Cell, Cells: cells, Rand: l.config.Rand, Logger: l.config.Logger})
 }
 
@@ -96,12 +127,13 @@ func (l *Host) openDirectory(t *actor.Task) (*directory.Directory, error) {
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
 	return directory.Open(t, directory.Config{
 		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, Voters: c.Node.Voters,
-		Stored: c.Node.SetMap, Pace: c.Pace, Jobs: c.Jobs != nil,
+		Stored: c.Node.SetMap, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil,
 	})
 }
 
 func (l *Host) openSpanManager(t *actor.Task) (*spanmanager.Manager, error) {
 	c := l.config
+<<<<<<< HEAD
 	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
 }
 
@@ -120,4 +152,27 @@ func (l *Host) openScheduler(t *actor.Task, spanManager *spanmanager.Manager) (*
 		}
 	}
 	return scheduler.Open(t, config)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
+}
+
+func (l *Host) openScheduler(t *actor.Task, spanManager *spanmanager.Manager) (*scheduler.Scheduler, error) {
+	c := l.config
+	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
+	if !c.Alone {
+		config.ColdStart = !spanManager.Warm()
+		config.Waits = func() []fleet.Wait { return l.waits }
+		none := new(fleet.Map)
+		config.Fleet = func() *fleet.Map {
+			if l.serial == 0 {
+				return none // A saved map may be stale.
+			}
+			return l.fleet
+		}
+	}
+	return scheduler.Open(t, config)
+=======
+	stored := func(serial uint64, m *fleet.Map) { l.learn(serial, l.fleet.Next(m)) }
+	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: stored})
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }

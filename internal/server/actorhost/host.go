@@ -2,16 +2,15 @@
 // that goes on between cells.
 //
 // It runs whichever agents belong where the node leads, and passes calls to
-// them. It keeps the node briefed with the fleet's map and the cell's leases.
-// It checks in with the cell's scheduler, and serves reads from the cell's
-// standbys. Like a host, it is a state
+// them. A Host keeps the node's leases and its copy of the fleet's map, and checks in with
+// the cell's scheduler. Receivers run the streams, and serve reads from the cell's standbys.
+// Schedulers run its jobs. The three share no memory, so each can have a goroutine. Each is a state
 // machine behind a shell, and runs the same in the seeded simulation.
 package actorhost
 
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
@@ -23,10 +22,11 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/multicell/spanmanager"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
-	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Node is what a Host needs of its own node, beyond an actor.World.
@@ -45,6 +45,9 @@ type Node interface {
 	// SaveMap gives each map that the cell has stored. The node writes it to its disk in the
 	// background, to be the SavedMap of its next run.
 	SaveMap(*fleet.Map)
+
+	// FollowMap gives each such map too, for the node's Receivers.
+	FollowMap(serial uint64, m *fleet.Map)
 
 	// SetWaits says why the cell's homes are closed. It is called after each node sync while any is, and once more.
 	SetWaits([]fleet.Wait)
@@ -73,15 +76,20 @@ type Config struct {
 	// age, and it is used only until the span manager answers.
 	SavedMap *fleet.Map
 
+	// Headroom is for the directory. See directory.Config.
+	Headroom func(done func([]adminapi.Forecast))
+
 	World  actor.World
 	Node   Node
 	Jobs   *Jobs // Nil in a fleet that runs none.
 	Rand   *rand.Rand
 	Logger *slog.Logger
 
-	StreamInterval time.Duration
-	StreamMemory   int // See stream.Config.Memory.
-	Pace           directory.Pace
+	StreamInterval   time.Duration
+	StreamMemory     int // See stream.Config.Memory.
+	BackfillRate     int // See stream.Config.BackfillRate.
+	StreamThresholds stream.Thresholds
+	Pace             directory.Pace
 }
 
 // Jobs is what a node needs in order to schedule and to run tasks.
@@ -92,25 +100,29 @@ type Jobs struct {
 	Runner job.Runner
 	Cell   scheduler.Cell
 
+<<<<<<< HEAD
 	Revocations func(job string) int // See scheduler.Config.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// These have an event run on the goroutine of the node's Schedulers or of its Host, in order, and then a Run. They do not wait.
+	PostToSchedulers func(event func(*Schedulers))
+	PostToHost       func(event func())
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A Host is not safe for concurrent use. Call Run after any other method.
 type Host struct {
-	config    Config
-	scheduler *actor.Scheduler
-	root      *actor.Task
-	started   time.Duration // When it first asked for a node sync.
+	leaderTasks
+	started time.Duration // When it first asked for a node sync.
 
-	led         []keyspace.Bounds
-	changed     bool
-	cellLeader  *actor.Post[*cellLeader] // Nil unless the node leads the metadata range.
-	receiverSet *stream.ReceiverSet
-	nodeAgent   *nodeagent.Agent // Nil if the node runs no tasks.
-	permits     *fence.Keeper
+	nodeAgent *nodeagent.Agent // Nil if the node runs no tasks.
+	permits   *fence.Keeper
 
-	serial  uint64     // Zero until the span manager has given a map.
-	fleet   *fleet.Map // The map of that serial, or else the saved one.
+	serial      uint64          // Zero until the span manager has given a map.
+	fleet       mapsync.Version // The map of that serial, or else the saved one.
+	announced   uint64          // The span manager's serial, as of the last node sync.
+	awaitingMap []func()        // For the map of that serial to be fetched.
+
 	leases  *leaseKeeper
 	hurried bool
 	waiting []func() // For the next node sync to begin and end.
@@ -121,21 +133,16 @@ type Host struct {
 
 // New returns a Host that leads nothing.
 func New(config Config) *Host {
-	l := &Host{config: config, scheduler: actor.NewScheduler(config.World), fleet: config.SavedMap}
+	l := &Host{fleet: mapsync.VersionOf(config.SavedMap)}
 	l.leases = newLeaseKeeper(config.Cell, config.CellID, config.Node, config.Logger)
-	l.root = l.scheduler.Go(l.keepPosts)
+	l.startLeader(config, "cell leader", l.openCellLeader)
 	l.permits = fence.NewKeeper(l.root)
-	l.receiverSet = stream.NewReceiverSet(l.root, stream.Config{
-		Cell: config.Cell, Interval: config.StreamInterval, Origin: config.Origin, Rand: config.Rand, Logger: config.Logger,
-		Memory:   config.StreamMemory,
-		SavedMap: config.SavedMap,
-		Leads:    func(p keyspace.Position) bool { return l.leads(fleet.StreamTable, p) },
-	})
 	if config.SavedMap != nil {
-		l.leases.setCellMap(config.SavedMap)
+		l.leases.setCellMap(l.fleet)
 	}
 	if l.briefed() {
 		l.root.Go(l.keepBriefed)
+		l.root.Go(l.keepFetching)
 		l.root.Go(l.leases.run)
 	}
 	if jobs := config.Jobs; jobs != nil && config.Cell != fleet.DirectoryCell {
@@ -143,38 +150,6 @@ func New(config Config) *Host {
 		l.root.Go(l.nodeAgent.Run)
 	}
 	return l
-}
-
-// Run does all that can be done, and returns when to call it again at the latest.
-func (l *Host) Run(now eval.Time) time.Duration {
-	l.scheduler.SetSkipped(l.config.Skipped())
-	l.scheduler.SetMissed(l.config.Missed(), now.Mono)
-	return l.scheduler.Run(now.Mono, now.Wall)
-}
-
-// Close ends every agent.
-func (l *Host) Close() { l.scheduler.Close() }
-
-// Lead says which ranges the node leads.
-func (l *Host) Lead(led []keyspace.Bounds) { l.led, l.changed = led, true }
-
-func (l *Host) leads(table keyspace.TableID, p keyspace.Position) bool {
-	return slices.ContainsFunc(l.led, func(b keyspace.Bounds) bool { return b.Contains(table, p) })
-}
-
-func (l *Host) keepPosts(t *actor.Task) {
-	for {
-		t.Until(10*time.Second, func() bool { return l.changed })
-		l.changed = false
-		switch leads := l.leads(cell.GroupTable, 0); {
-		case leads && l.cellLeader == nil:
-			l.cellLeader = actor.Keep(t, l.config.Logger.With("actor", "cell leader"), l.openCellLeader)
-		case !leads && l.cellLeader != nil:
-			l.cellLeader.Stop()
-			l.cellLeader = nil
-		}
-		l.receiverSet.Review()
-	}
 }
 
 // CheckIn has the node tell its scheduler the news, and ask for any.
@@ -189,36 +164,5 @@ func (l *Host) Permit(holder fence.Holder, done func(*fence.Permit)) {
 	l.root.Go(func(t *actor.Task) { done(l.permits.Get(t, holder)) })
 }
 
-// Handles reports whether a command is for Serve, and not for a range.
+// Handles reports whether a command is for the Serve of a Host, of Receivers or of Schedulers, and not for a range.
 func Handles(cmd *kv.Command) bool { return cmd.Remote && !cmd.Vouched || cmd.Ops[0].Kind == kv.Call }
-
-// Serve runs a valid command that it Handles, and calls reply during some Run.
-func (l *Host) Serve(cmd kv.Command, reply func(kv.Result)) {
-	l.root.Go(func(t *actor.Task) {
-		if cmd.Remote && l.config.Alone {
-			reply(kv.Result{Code: kv.NoStandby})
-		} else if cmd.Remote {
-			reply(l.readRemote(t, cmd))
-		} else {
-			reply(l.call(t, &cmd))
-		}
-	})
-}
-
-func (l *Host) call(t *actor.Task, cmd *kv.Command) (result kv.Result) {
-	switch {
-	case !l.leads(cmd.Table, cmd.Position()):
-		return kv.Result{Code: kv.Moved}
-	case cmd.Table == fleet.StreamTable:
-		return l.receiverSet.Methods().Serve(t, cmd)
-	case cmd.Table != cell.GroupTable || l.cellLeader == nil:
-		return kv.Result{Code: kv.Moved}
-	}
-	switch began, returned := l.cellLeader.Visit(t, func(t *actor.Task, c *cellLeader) { result = c.methods.Serve(t, cmd) }); {
-	case !began:
-		return kv.Result{Code: kv.NoQuorum}
-	case !returned:
-		return kv.Result{Code: kv.Interrupted}
-	}
-	return result
-}

@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
@@ -63,15 +64,18 @@ type leaseKeeper struct {
 	// cellMap is the latest map that the node knows its cell to have stored. routes is the map
 	// that the node has been given. While managerWorks the two are the same. Otherwise routes also
 	// has what the grantors have told this node since.
-	cellMap *fleet.Map
-	routes  *fleet.Map
-	digest  fleet.Digest // Of routes, or zero until it is needed.
+	cellMap mapsync.Version
+	routes  mapsync.Version
+
+	grantorMap mapsync.Version // The last that was fetched from any grantor.
+	fetching   map[string]bool // By grantor.
 }
 
 func newLeaseKeeper(cell, cellID string, node LeaseHolder, log *slog.Logger) *leaseKeeper {
 	return &leaseKeeper{
 		cell: cell, cellID: cellID, node: node, log: log,
-		managerWorks: true, askedAt: map[string]time.Duration{},
+		managerWorks: true, askedAt: map[string]time.Duration{}, fetching: map[string]bool{},
+		routes: mapsync.Empty, grantorMap: mapsync.Empty,
 	}
 }
 
@@ -86,26 +90,25 @@ func (k *leaseKeeper) add(leases fleet.Leases, askedAt, now time.Duration) {
 }
 
 // setCellMap takes a map that the cell has stored.
-func (k *leaseKeeper) setCellMap(m *fleet.Map) {
-	k.cellMap = m
-	k.setRoutes(m)
+func (k *leaseKeeper) setCellMap(v mapsync.Version) {
+	k.cellMap = v
+	k.setRoutes(v)
 }
 
 // setManagerWorks says whether the span manager answered the latest request, and was not stalled.
 func (k *leaseKeeper) setManagerWorks(works bool) {
 	k.managerWorks = works
-	if works && k.cellMap != nil {
+	if works && k.cellMap.Map != nil {
 		// What the grantors said is dropped, not merged. A restored directory may have forgotten
 		// some of it, and only the cell's stored map follows the rules that put that right.
 		k.setRoutes(k.cellMap)
 	}
 }
 
-func (k *leaseKeeper) setRoutes(m *fleet.Map) {
-	if m != k.routes {
-		k.routes = m
-		k.digest = 0
-		k.node.SetMap(m)
+func (k *leaseKeeper) setRoutes(v mapsync.Version) {
+	if v != k.routes {
+		k.routes = v
+		k.node.SetMap(v.Map)
 	}
 }
 
@@ -139,7 +142,7 @@ func (k *leaseKeeper) renewIfDue(t *actor.Task, r fleet.LeasedRange) {
 // answers bring a newer one.
 func (k *leaseKeeper) secondariesOf(bounds keyspace.Bounds) []fleet.Follower {
 	home := fleet.Copy{Cell: k.cell, Table: bounds.Table}
-	span, found := k.routes.SpanOf(home, bounds.First)
+	span, found := k.routes.Map.SpanOf(home, bounds.First)
 	if !found || span.Home != home {
 		return nil
 	}
@@ -154,10 +157,7 @@ func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
 		return
 	}
 	k.askedAt[grantor] = askedAt
-	if k.digest == 0 {
-		k.digest = k.routes.Digest()
-	}
-	req := fleet.DirectRenewRequest{Cell: k.cell, CellID: k.cellID, Digest: k.digest, TrustEpoch: k.node.TrustEpoch()}
+	req := fleet.DirectRenewRequest{Cell: k.cell, CellID: k.cellID, TrustEpoch: k.node.TrustEpoch()}
 	t.Go(func(t *actor.Task) {
 		to := actor.CellLeader(grantor)
 		answer, err := actor.Call[fleet.DirectRenewal](t, to, fleet.MethodRenewDirect, req, fleet.LeaseTerm)
@@ -165,12 +165,29 @@ func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
 			k.log.Debug("cannot renew leases directly", "grantor", grantor, "error", err)
 			return
 		}
-		if grantor == fleet.DirectoryCell && k.routes.Supersedes(answer.Map) {
+		if grantor == fleet.DirectoryCell && k.routes.Map.Supersedes(&fleet.Map{Era: answer.Era}) {
 			return
 		}
 		k.add(answer.Leases, askedAt, t.LeaseNow())
-		if answer.Map != nil && !k.managerWorks && k.routes.Believes(answer.Map, grantor) {
-			k.setRoutes(k.routes.Merge(answer.Map))
+		if answer.Digest != k.routes.Digest && !k.managerWorks && !k.fetching[grantor] {
+			k.learnFrom(t, grantor, answer.Digest)
 		}
 	})
+}
+
+// learnFrom merges a grantor's map into the routes.
+func (k *leaseKeeper) learnFrom(t *actor.Task, grantor string, digest fleet.Digest) {
+	if digest != k.grantorMap.Digest {
+		k.fetching[grantor] = true
+		_, fetched, err := mapsync.Fetch(t, grantor, k.routes, k.grantorMap)
+		delete(k.fetching, grantor)
+		if err != nil {
+			k.log.Debug("cannot fetch a grantor's map", "grantor", grantor, "error", err)
+			return
+		}
+		k.grantorMap = fetched
+	}
+	if !k.managerWorks && k.routes.Map.Believes(k.grantorMap.Map, grantor) {
+		k.setRoutes(k.routes.Next(k.routes.Map.Merge(k.grantorMap.Map)))
+	}
 }

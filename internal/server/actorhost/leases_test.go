@@ -1,6 +1,7 @@
 package actorhost
 
 import (
+	"encoding/json"
 	"log/slog"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 )
@@ -38,17 +40,19 @@ type grantor struct {
 	*actortest.Cell
 	name     string
 	fleet    *fleet.Map
+	history  mapsync.History
 	requests int
 }
 
 func (g *grantor) renew(_ *actor.Task, req fleet.DirectRenewRequest) (fleet.DirectRenewal, error) {
 	g.requests++
 	grants := g.fleet.Grants(req.Cell, func(fleet.Span) bool { return true })
-	answer := fleet.DirectRenewal{Leases: g.fleet.DirectLeases(g.name, grants)}
-	if req.Digest != g.fleet.Digest() {
-		answer.Map = g.fleet
-	}
-	return answer, nil
+	return fleet.DirectRenewal{Leases: g.fleet.DirectLeases(g.name, grants), Digest: g.fleet.Digest(), Era: g.fleet.Era}, nil
+}
+
+func (g *grantor) fetch(t *actor.Task, body json.RawMessage) (any, error) {
+	g.history.Add(g.fleet)
+	return g.history.FetchMethod(func() uint64 { return 0 })(t, body)
 }
 
 // A rig is a node of east with one replica, whose standby is west, and a fresh lease from the span manager.
@@ -72,7 +76,7 @@ func newRig(t *testing.T) *rig {
 	r.north = r.addGrantor("north")
 	r.giveRole(westMap)
 	r.keeper = newLeaseKeeper("east", "id", r, slog.New(slog.DiscardHandler))
-	r.keeper.setCellMap(westMap)
+	r.keeper.setCellMap(mapsync.VersionOf(westMap))
 	r.keeper.add(fleet.Leases{{Bounds: r.ranges[0].Bounds, Epoch: 1, Until: fleet.LeaseTerm}}, 0, 0)
 	r.Root.Go(r.keeper.run)
 	return r
@@ -80,7 +84,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) addGrantor(name string) *grantor {
 	g := &grantor{name: name, fleet: westMap}
-	g.Cell = &actortest.Cell{Methods: actor.Methods{fleet.MethodRenewDirect: actor.Typed(g.renew)}}
+	g.Cell = &actortest.Cell{Methods: actor.Methods{fleet.MethodRenewDirect: actor.Typed(g.renew), mapsync.MethodFetch: g.fetch}}
 	r.Cells[name] = g.Cell
 	return g
 }
@@ -210,7 +214,7 @@ func TestANodeTakesNoLeaseFromADirectoryOfAnEarlierEra(t *testing.T) {
 	r := newRig(t)
 	later := *westMap
 	later.Era = later.Era.Next(0)
-	r.keeper.setCellMap(&later)
+	r.keeper.setCellMap(mapsync.VersionOf(&later))
 	r.west.Down = true
 	r.keeper.setManagerWorks(false)
 	r.Pass(2 * fleet.LeaseTerm)

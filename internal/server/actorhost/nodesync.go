@@ -5,6 +5,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
@@ -45,9 +46,7 @@ func (l *Host) keepBriefed(t *actor.Task) {
 		if !l.nodeSync(t) {
 			pause /= 5
 		}
-		for _, done := range waiting {
-			done()
-		}
+		l.awaitingMap = append(l.awaitingMap, waiting...)
 		t.Sleep(nodeSyncPause)
 		t.Until(pause, func() bool { return l.hurried })
 	}
@@ -55,7 +54,7 @@ func (l *Host) keepBriefed(t *actor.Task) {
 
 func (l *Host) nodeSync(t *actor.Task) (ok bool) {
 	askedAt := t.LeaseNow()
-	req := fleet.NodeSyncRequest{Serial: l.serial, CellTime: t.Wall()}
+	req := fleet.NodeSyncRequest{CellTime: t.Wall()}
 	req.ColdRanges, l.coldRanges = l.coldRanges, nil
 	req.StreamRanges = l.config.Node.StreamRanges()
 	if len(req.StreamRanges) > 0 {
@@ -69,22 +68,52 @@ func (l *Host) nodeSync(t *actor.Task) (ok bool) {
 	if len(l.waits)+len(nodeSync.Waits) > 0 {
 		l.waits = nodeSync.Waits
 		l.config.Node.SetWaits(nodeSync.Waits)
+		l.tellSchedulers(func(s *Schedulers) { s.waits = nodeSync.Waits })
 	}
 	if err != nil || nodeSync.Serial < l.serial {
 		l.leases.setManagerWorks(false)
 		return false
 	}
-	l.learn(nodeSync.Serial, nodeSync.Map)
+	l.announced = nodeSync.Serial
 	l.leases.add(nodeSync.Leases, askedAt, t.LeaseNow())
 	l.leases.setManagerWorks(!nodeSync.Stalled)
-	return l.serial > 0
+	return l.announced > 0
 }
 
-func (l *Host) learn(serial uint64, m *fleet.Map) {
-	if m != nil && serial > l.serial {
-		l.serial, l.fleet, l.changed = serial, m, true
-		l.receiverSet.Follow(serial, m)
-		l.leases.setCellMap(m)
-		l.config.Node.SaveMap(m)
+// keepFetching gets each map that a node sync announces. Leases do not wait for that.
+func (l *Host) keepFetching(t *actor.Task) {
+	for {
+		t.Until(actor.Forever, func() bool { return l.announced > l.serial || len(l.awaitingMap) > 0 })
+		waiting := l.awaitingMap
+		l.awaitingMap = nil
+		current := l.announced <= l.serial || l.fetchMap(t)
+		for _, done := range waiting {
+			done()
+		}
+		if !current {
+			t.Sleep(fleet.RenewEvery / 5)
+		}
+	}
+}
+
+// fetchMap reports whether it got a later map.
+func (l *Host) fetchMap(t *actor.Task) bool {
+	before := l.serial
+	serial, fetched, err := mapsync.Fetch(t, l.config.Cell, l.fleet)
+	if err != nil {
+		l.config.Logger.Debug("cannot fetch the fleet's map", "error", err)
+		return false
+	}
+	l.learn(serial, fetched)
+	return l.serial > before
+}
+
+func (l *Host) learn(serial uint64, v mapsync.Version) {
+	if serial > l.serial {
+		l.serial, l.fleet = serial, v
+		l.leases.setCellMap(v)
+		l.config.Node.FollowMap(serial, v.Map)
+		l.tellSchedulers(func(s *Schedulers) { s.fleet = v.Map })
+		l.config.Node.SaveMap(v.Map)
 	}
 }

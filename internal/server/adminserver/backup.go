@@ -27,10 +27,25 @@ func (d *Server) backupRoutes() []adminapi.Route {
 		backup.MethodStep.ServeUpTo(backup.MaxStepSize, d.step),
 		backup.MethodBegin.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
 		backup.MethodEnd.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
+		backup.MethodUploadPiece.Serve(func(ctx context.Context, req backup.PieceRequest) (backup.Piece, error) {
+			return backup.UploadPiece(ctx, ownFleet{d}, req)
+		}),
+		backup.MethodAbandonRestore.Serve(d.endRestore),
 		backup.MethodBeginRestore.Serve(d.beginRestore),
 		backup.MethodClaim.Serve(func(ctx context.Context, _ adminapi.None) (backup.Claim, error) { return d.readRestores(ctx) }),
 		backup.MethodEndRestore.Serve(d.endRestore),
 	}
+}
+
+// An ownFleet is the backup.Fleet of a node that uploads. It spares each page the way through JSON.
+type ownFleet struct{ *Server }
+
+func (f ownFleet) Call(ctx context.Context, method string, request, reply any) (err error) {
+	if req, ok := request.(backup.StepRequest); ok {
+		*reply.(*backup.StepReply), err = f.step(ctx, req)
+		return err
+	}
+	return f.Self().Call(ctx, method, request, reply)
 }
 
 // layout never makes do with a cached map, which could lack a table.
@@ -53,13 +68,16 @@ func (d *Server) cellLayout(ctx context.Context) (backup.Layout, error) {
 	if err != nil {
 		return backup.Layout{}, err
 	}
-	l := backup.Layout{Alone: true, Regions: []string{m.Region}}
+	l := backup.Layout{Alone: true, Cells: []string{m.Name}, Regions: []string{m.Region}}
 	var ranges []keyspace.Bounds
 	for _, p := range m.Ranges {
 		ranges = append(ranges, p.Bounds)
 	}
 	for _, t := range m.Tables {
-		l.Tables = append(l.Tables, adminapi.TableSpec{Name: t.Name, Replicas: t.Replicas})
+		if t.Copy {
+			continue // It has been dropped, and has no ranges.
+		}
+		l.Tables = append(l.Tables, adminapi.SpecOfCellTable(t))
 		l.Parts = append(l.Parts, divide(backup.Part{Table: t.Name, Cell: m.Name, Bounds: keyspace.Whole(t.ID)}, ranges)...)
 	}
 	return l, nil
@@ -75,6 +93,7 @@ func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	}
 	m := d.knownMap()
 	for _, c := range m.Cells {
+		l.Cells = append(l.Cells, c.Name)
 		if c.Duty == fleet.Active && !slices.Contains(l.Regions, c.Region) {
 			l.Regions = append(l.Regions, c.Region)
 		}
@@ -138,3 +157,82 @@ func failureOf(result kv.Result) error {
 	}
 	return adminapi.Errorf(adminapi.Unknown, result.Code.String(), "%s", result.Detail)
 }
+<<<<<<< HEAD
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+
+// onRestoreRow runs an operation on the row that names the backup being restored.
+func (d *Server) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
+	keeper := fleet.DirectoryCell
+	if d.alone() {
+		keeper = d.cfg.Name
+	}
+	op.Key = []byte("{restore}backup")
+	result := d.cfg.Do(ctx, keeper, kv.Command{Table: cell.GroupTable, Ops: []kv.Op{op}})
+	return result, failureOf(result)
+}
+
+func (d *Server) beginRestore(ctx context.Context, req backup.Named) (none adminapi.None, _ error) {
+	if req.Backup == "" {
+		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
+	}
+	result, err := d.onRestoreRow(ctx, kv.Op{Kind: kv.Put, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
+	if err != nil || result.Code == kv.OK {
+		return none, err
+	}
+	if result, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Get}); err == nil && string(result.Items[0].Value) != req.Backup {
+		err = backup.ErrRestoring(string(result.Items[0].Value))
+	}
+	return none, err
+}
+
+func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
+	_, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Delete, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}})
+	return none, err
+}
+=======
+
+// onRestoreRow runs an operation on the row that names the backup being restored.
+func (d *Server) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
+	keeper := fleet.DirectoryCell
+	if d.alone() {
+		keeper = d.cfg.Name
+	}
+	op.Key = []byte("{restore}backup")
+	result := d.cfg.Do(ctx, keeper, kv.Command{Table: cell.GroupTable, Ops: []kv.Op{op}})
+	return result, failureOf(result)
+}
+
+// checkNotRestoring guards the drop of a table. A restore knows its tables only by name, so it would go on to fill a later one.
+func (d *Server) checkNotRestoring(ctx context.Context, table string) error {
+	ctx, cancel := context.WithTimeout(ctx, createTimeout)
+	defer cancel()
+	result, err := d.onRestoreRow(ctx, kv.Op{Kind: kv.Get})
+	if err != nil {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "cannot tell whether table %s is being restored: %v", table, err)
+	}
+	if restore := string(result.Items[0].Value); backup.MayFill(restore, table) {
+		return adminapi.Errorf(adminapi.Refused, backup.CodeRestoring, "the restore of backup %s has not finished", restore).
+			Advise("Finish it, or stop its command and run `cellstone backup abandon`.")
+	}
+	return nil
+}
+
+func (d *Server) beginRestore(ctx context.Context, req backup.Named) (none adminapi.None, _ error) {
+	if req.Backup == "" {
+		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
+	}
+	result, err := d.onRestoreRow(ctx, kv.Op{Kind: kv.Put, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
+	if err != nil || result.Code == kv.OK {
+		return none, err
+	}
+	if result, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Get}); err == nil && string(result.Items[0].Value) != req.Backup {
+		err = backup.ErrRestoring(string(result.Items[0].Value))
+	}
+	return none, err
+}
+
+func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
+	_, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Delete, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}})
+	return none, err
+}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)

@@ -19,7 +19,12 @@ type fleetView struct {
 	own      string // The cell that asked.
 	cells    map[string]cellAnswer
 
+<<<<<<< HEAD
 	fellSilent []string // Homes with a short lag, from which no standby has heard since the status began.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	closedShards []adminapi.ShardStatus
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A silent cell's status is the last that it gave, if any.
@@ -30,7 +35,7 @@ type cellAnswer struct {
 
 // status sums a fleet view up.
 func (c *fleetView) status() adminapi.Status {
-	status := adminapi.Status{Settled: c.Unsettled == "", Streams: c.Streams, Directory: c.directory()}
+	status := adminapi.Status{Settled: c.Unsettled == "", Streams: c.Streams, Backfills: c.Backfills, Directory: c.directory()}
 	namesakes := c.setNamesakesAside()
 	status.Failovers = directory.DescribeFailovers(c.Map.Failovers)
 	switch {
@@ -43,6 +48,8 @@ func (c *fleetView) status() adminapi.Status {
 	for _, p := range c.Problems {
 		status.Problems = append(status.Problems, c.explain(p))
 	}
+	status.Policy, status.ClosedShards = c.Policy, c.closedShards
+	status.Problems = append(status.Problems, shardProblems(c.closedShards)...)
 	for _, member := range c.members() {
 		c.addCell(&status, member)
 	}

@@ -32,7 +32,7 @@ func (d *Server) jobRoutes() []adminapi.Route {
 		{Name: adminapi.MethodSubmitJob.Name, Handler: adminapi.Serve(d.submitJob)},
 		adminapi.MethodJobStatus.Serve(d.jobStatus),
 		adminapi.MethodJobs.Serve(d.jobs),
-		adminapi.MethodLookup.Serve(d.lookup),
+		adminapi.MethodLookup.Serve(d.Lookup),
 		adminapi.MethodStopJob.Serve(func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
 			stop := scheduler.Stop{JobRequest: req, Caller: access.From(ctx).Tables()}
 			return nil, d.changeJob(ctx, req.Name, scheduler.MethodStop, &stop, &stop.If)
@@ -76,6 +76,10 @@ func (d *Server) submitJob(ctx context.Context, s submission) (_ adminapi.Accept
 	}
 	submitter := access.From(ctx)
 	req.Spec.Delegation, err = delegate(submitter, req.Spec.Tables)
+	req.Spec.Delegation.Admin = req.Spec.UsesSecrets() && submitter.May(adminapi.NeedAdmin)
+	if err == nil && req.Spec.Image != "" {
+		req.Spec.Image, err = d.cfg.PinImage(ctx, req.Spec)
+	}
 	if err != nil {
 		return adminapi.Acceptance{}, err
 	}
@@ -196,7 +200,8 @@ func (d *Server) jobs(ctx context.Context, req adminapi.JobsRequest) (adminapi.J
 	return list, err
 }
 
-func (d *Server) lookup(ctx context.Context, req adminapi.LookupRequest) (adminapi.Lookup, error) {
+// Lookup asks every cell for a job's healthy tasks.
+func (d *Server) Lookup(ctx context.Context, req adminapi.LookupRequest) (adminapi.Lookup, error) {
 	lists, silent, err := askSchedulers[[]adminapi.Endpoint](ctx, d, scheduler.MethodLookup, req)
 	found := adminapi.Lookup{Endpoints: append([]adminapi.Endpoint{}, slices.Concat(lists...)...), Silent: silent}
 	slices.SortFunc(found.Endpoints, func(a, b adminapi.Endpoint) int { return cmp.Compare(a.Task, b.Task) })

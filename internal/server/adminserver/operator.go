@@ -15,12 +15,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/jobs/loan"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -31,6 +34,7 @@ type Cell interface {
 	Handler() http.Handler
 	Status(context.Context) (adminapi.Status, error)
 	Refresh(context.Context) (*cell.Map, error)
+	DropTable(context.Context, adminapi.DropRequest) (adminapi.None, error) // For a cell that stands alone.
 }
 
 // Config says where a Server is, and how it reaches the rest of the fleet.
@@ -56,6 +60,9 @@ type Config struct {
 	// Ranges passes done as many of a local table's ranges as it can soon learn of.
 	Ranges func(cell string, table keyspace.TableID, done func([]keyspace.Bounds))
 
+	// PinImage returns the reference of a job's image, with its digest.
+	PinImage func(context.Context, job.Spec) (string, error)
+
 	// Now returns the cell time. Nil for the machine's clock.
 	Now func() time.Time
 
@@ -74,9 +81,11 @@ type Server struct {
 	http *http.Client
 
 	mu       sync.Mutex
-	heard    *fleet.Map                 // The directory's last word.
+	heard    mapsync.Version            // The directory's last word.
 	lastSeen map[string]adminapi.Status // By cell.
 	postings map[string]loan.Posting    // Of its own cell's nodes.
+
+	openShards sync.Map // By fleet.PlacedShard.Name: the loss epoch in which each was last found open.
 }
 
 // New returns a Server, which must be closed.
@@ -112,12 +121,14 @@ func (d *Server) Handler() http.Handler {
 		}
 		adminapi.Handle(mux, route)
 	}
-	adminapi.Handle(mux, slices.Concat(d.jobRoutes(), d.loanRoutes(), d.backupRoutes())...)
-	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status))
+	adminapi.Handle(mux, slices.Concat(d.jobRoutes(), d.loanRoutes(), d.backupRoutes(), d.upgradeRoutes())...)
+	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status), adminapi.MethodDropTable.Serve(d.dropTable))
 	if !d.alone() {
 		adminapi.Handle(mux,
 			adminapi.MethodTables.Serve(d.tables),
 			adminapi.MethodCreateTable.Serve(d.createTable),
+			adminapi.MethodAlterTable.Serve(d.alterTable),
+			adminapi.MethodCreateInventory.Serve(d.createInventory),
 			relay(d, adminapi.MethodCheckTables, directory.MethodCheckTables),
 		)
 	}
@@ -131,7 +142,16 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 		adminapi.MethodSpans.Serve(d.spans),
 		adminapi.MethodFailover.Serve(d.failover),
 		adminapi.MethodSalvage.Serve(d.salvage),
+<<<<<<< HEAD
 		adminapi.MethodDrainCell.Serve(d.drainCell),
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
+=======
+		adminapi.MethodReopen.Serve(d.reopen),
+		adminapi.MethodPolicy.Serve(d.setPolicy),
+		relay(d, adminapi.MethodShowPolicy, directory.MethodShowPolicy),
+		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		relay(d, adminapi.MethodFailback, directory.MethodFailback),
 		relay(d, adminapi.MethodAdopt, directory.MethodAdopt),
 		adminapi.MethodForget.Serve(d.forget),
@@ -148,7 +168,7 @@ func (d *Server) refuseAlone(w http.ResponseWriter, _ *http.Request) {
 func (d *Server) knownMap() *fleet.Map {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.heard.Merge(d.cfg.Map())
+	return d.heard.Map.Merge(d.cfg.Map())
 }
 
 // Cells returns the fleet's cells, as far as the node and the server have heard.
@@ -156,7 +176,7 @@ func (d *Server) Cells() []fleet.Cell {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var cells *fleet.Map
-	for _, m := range []*fleet.Map{d.heard, d.cfg.Map()} {
+	for _, m := range []*fleet.Map{d.heard.Map, d.cfg.Map()} {
 		cells = cells.Merge(&fleet.Map{Cells: cmp.Or(m, new(fleet.Map)).Cells})
 	}
 	return cells.Cells
@@ -181,7 +201,7 @@ func (d *Server) Resolve(cellName string) (cellID string, addrs []string) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c, _ := d.heard.Cell(cellName)
+	c, _ := d.heard.Map.Cell(cellName)
 	if own, _ := d.cfg.Map().Cell(cellName); own.Revision > c.Revision {
 		c = own
 	}
@@ -190,22 +210,29 @@ func (d *Server) Resolve(cellName string) (cellID string, addrs []string) {
 
 // call calls a method of a cell's span manager, or of the directory.
 func call[Reply any](ctx context.Context, d *Server, timeout time.Duration, cellName, method string, body any) (reply Reply, err error) {
+	return callAt[Reply](ctx, d, timeout, actor.CellLeader(cellName), method, body)
+}
+
+// callAt calls a method of any actor.
+func callAt[Reply any](ctx context.Context, d *Server, timeout time.Duration, to actor.Address, method string, body any) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	to := actor.CellLeader(cellName)
-	err = actor.ParseReply(to, d.cfg.Do(ctx, cellName, actor.CallCommand(to, method, body)), &reply)
+	err = actor.ParseReply(to, d.cfg.Do(ctx, to.Cell, actor.CallCommand(to, method, body)), &reply)
 	return reply, err
 }
 
 // refresh asks the directory for its map.
 func (d *Server) refresh(ctx context.Context, timeout time.Duration) error {
-	m, err := call[*fleet.Map](ctx, d, timeout, fleet.DirectoryCell, directory.MethodMap, nil)
+	base := d.lastHeard()
+	reply, err := call[directory.MapReply](ctx, d, timeout, fleet.DirectoryCell, directory.MethodMap, directory.MapRequest{Have: base.Digest})
+	if err == nil {
+		_, err = d.hear(base, reply)
+	}
 	if err != nil {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNoDirectory, "the directory does not answer").
 			Advise("A span is served without it while its standby is up. " +
 				"`cellstone status` says what the directory needs.")
 	}
-	d.hear(m)
 	return nil
 }
 
@@ -213,10 +240,25 @@ func (d *Server) ping(ctx context.Context, _ adminapi.None) (adminapi.None, erro
 	return nil, d.refresh(ctx, actor.Timeout)
 }
 
-func (d *Server) hear(m *fleet.Map) {
+func (d *Server) lastHeard() mapsync.Version {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.heard = m
+	return d.heard
+}
+
+// hear takes in the directory's answer to a request that named base, and returns its map.
+func (d *Server) hear(base mapsync.Version, reply directory.MapReply) (*fleet.Map, error) {
+	heard, fits := mapsync.VersionOf(reply.Map), true
+	if reply.Delta != nil {
+		heard, fits = mapsync.Expand(reply.Delta, base)
+	}
+	if !fits {
+		return nil, mapsync.ErrBadDelta
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.heard = heard
+	return heard.Map, nil
 }
 
 // direct calls a method of the directory that changes something. It asks a
@@ -250,4 +292,9 @@ const failoverTimeout = fleet.LeaseWait + 30*time.Second
 
 func (d *Server) failover(ctx context.Context, req adminapi.FailoverRequest) (adminapi.Failover, error) {
 	return direct[adminapi.Failover](ctx, d, failoverTimeout, directory.MethodFailover, req)
+}
+
+func (d *Server) setPolicy(ctx context.Context, req adminapi.PolicyRequest) (adminapi.Policy, error) {
+	named := directory.PolicyRequest{PolicyRequest: req, By: access.From(ctx).Name}
+	return direct[adminapi.Policy](ctx, d, actor.Timeout, directory.MethodPolicy, named)
 }

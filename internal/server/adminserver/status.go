@@ -86,7 +86,12 @@ func (d *Server) fleetView(ctx context.Context) *fleetView {
 	for _, named := range c.Map.Cells {
 		ask(named.Name)
 	}
+<<<<<<< HEAD
 	conclude := d.lookAgain(ctx, p, c)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	c.closedShards = d.closedShards(ctx, c.Map)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	asking.Wait()
 	conclude()
 	return c
@@ -123,7 +128,6 @@ func (d *Server) bestOverview(ctx context.Context, p *patience) (o directory.Ove
 	defer reckoning.stop()
 	o, err := d.overview(ctx, p)
 	if err == nil {
-		d.hear(o.Map)
 		return o, true
 	}
 	reckoning.finish()
@@ -135,15 +139,20 @@ func (d *Server) overview(ctx context.Context, p *patience) (directory.Overview,
 	defer close(p.overviewDone)
 	ctx, cancel := p.limit(ctx, fleet.DirectoryCell, overviewPatience, nil)
 	defer cancel()
+	base := d.lastHeard()
+	req := directory.MapRequest{Have: base.Digest}
 	// The directory may be near, and itself be waiting for a slow cell.
 	probing := startAfter(ctx, statusPatience, func(ctx context.Context) {
-		if _, err := call[json.RawMessage](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodMap, nil); err == nil {
+		if _, err := call[json.RawMessage](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodMap, req); err == nil {
 			p.extend(fleet.DirectoryCell)
 		}
 	})
 	defer probing.stop()
 	began := time.Now()
-	o, err := call[directory.Overview](ctx, d, slowPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
+	o, err := call[directory.Overview](ctx, d, slowPatience, fleet.DirectoryCell, directory.MethodOverview, req)
+	if err == nil {
+		o.Map, err = d.hear(base, directory.MapReply{Map: o.Map, Delta: o.Delta})
+	}
 	if err == nil && time.Since(began) > statusPatience {
 		p.extend(fleet.DirectoryCell)
 		p.extend(o.Answered...)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -45,21 +47,76 @@ func (d *Server) tables(ctx context.Context, _ adminapi.None) ([]adminapi.TableS
 func tablesOf(m *fleet.Map) []adminapi.TableSpec {
 	tables := []adminapi.TableSpec{}
 	for _, t := range m.Tables {
-		if t.Name != fleet.JobsTable {
-			tables = append(tables, adminapi.TableSpec{Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: adminapi.MillisOf(t.LagLimit)})
+		if t.Name != fleet.JobsTable && !sharedtable.IsGroup(t.Name) && !t.Dropping {
+			tables = append(tables, directory.SpecOf(t))
 		}
 	}
+	for _, t := range m.SharedTables {
+		if group, _ := m.StoredIn(t.Name); group.Name == t.Group {
+			spec := directory.SpecOf(group)
+			spec.Name, spec.Spans, spec.Group = t.Name, adminapi.SpansShared, t.Group
+			tables = append(tables, spec)
+		}
+	}
+	slices.SortFunc(tables, func(a, b adminapi.TableSpec) int { return cmp.Compare(a.Name, b.Name) })
 	return tables
 }
 
-// createTable returns once every live cell has made its part of the table.
 func (d *Server) createTable(ctx context.Context, spec adminapi.TableSpec) (adminapi.None, error) {
+	return d.create(ctx, "table "+spec.Name, directory.MethodCreateTable, spec)
+}
+
+func (d *Server) createInventory(ctx context.Context, spec adminapi.InventorySpec) (adminapi.None, error) {
+	return d.create(ctx, "inventory "+spec.Name, directory.MethodCreateInventory, spec)
+}
+
+func (d *Server) alterTable(ctx context.Context, change adminapi.TableChange) (spec adminapi.TableSpec, _ error) {
+	watch := adminapi.TableChange{Name: change.Name}
+	if _, err := d.await(ctx, directory.MethodAlterTable, change, watch, "not_finished", "table "+change.Name+" is being altered"); err != nil {
+		return spec, err
+	}
+	tables, _ := d.tables(ctx, nil)
+	if i := slices.IndexFunc(tables, func(t adminapi.TableSpec) bool { return t.Name == change.Name }); i >= 0 {
+		return change.AppliedTo(tables[i]) // The list may come from this node's older map.
+	}
+	return spec, adminapi.Errorf(adminapi.Unknown, "not_started", "table %s was altered, but its policy cannot be read back; run this again", change.Name)
+}
+
+func (d *Server) dropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
+	if err := req.Check(); err != nil {
+		return nil, err
+	}
+	if d.alone() {
+		if _, err := d.cfg.Cell.Refresh(ctx); hasCode(err, adminapi.CodeNotJoined) {
+			return nil, err
+		}
+	}
+	if err := d.checkNotRestoring(ctx, req.Name); err != nil {
+		return nil, err
+	}
+	if d.alone() {
+		return d.cfg.Cell.DropTable(ctx, req)
+	}
+	watch := adminapi.DropRequest{Name: req.Name, Watch: true}
+	return d.await(ctx, directory.MethodDropTable, req, watch, "not_finished", "table "+req.Name+" is being dropped")
+}
+
+// create returns once every live cell has made its part of what a method of the directory lays out.
+func (d *Server) create(ctx context.Context, what, method string, spec any) (adminapi.None, error) {
+	return d.await(ctx, method, spec, spec, "not_started", what+" exists, but is not ready")
+}
+
+// await repeats a request until the directory accepts it, and then sends watch until the work is done. If that takes too
+// long, the error has a code, and begins with state.
+func (d *Server) await(ctx context.Context, method string, request, watch any, code, state string) (adminapi.None, error) {
 	ctx, cancel := context.WithTimeout(ctx, createTimeout)
 	defer cancel()
 	waitsFor := ""
 	for exists := false; ; {
-		progress, err := direct[adminapi.Progress](ctx, d, actor.Timeout, directory.MethodCreateTable, spec)
-		exists = exists || err == nil
+		progress, err := direct[adminapi.Progress](ctx, d, actor.Timeout, method, request)
+		if err == nil {
+			exists, request = true, watch
+		}
 		waitsFor = cmp.Or(progress.WaitsFor, waitsFor)
 		if err == nil && progress.Done() || !exists && !hasCode(err, adminapi.CodeNotReady) {
 			return nil, err
@@ -68,7 +125,7 @@ func (d *Server) createTable(ctx context.Context, spec adminapi.TableSpec) (admi
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
 			if exists {
-				err = adminapi.Errorf(adminapi.Unknown, "not_started", "table %s exists, but is not ready: %s", spec.Name, waitsFor).
+				err = adminapi.Errorf(adminapi.Unknown, code, "%s: %s", state, waitsFor).
 					Advise("`cellstone status` says what it waits for. Run this again to go on waiting.")
 			}
 			return nil, err

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// bytesPerCommand is a guess, on the low side, by which room is made for the rest of a frame.
-	bytesPerCommand = 32
-
 	// maxOpsInFrame bounds the work of one frame.
 	maxOpsInFrame = 1 << 17
 
@@ -34,6 +31,10 @@ const (
 
 // submit hands on a frame's commands. If any is malformed, none runs.
 func (s *session) submit(ctx context.Context, body []byte) error {
+	left, ok := countCommands(body)
+	if !ok {
+		return wire.ErrMalformed
+	}
 	decoded := &s.node.Frames().decodedOps
 	r := codec.NewReader(body)
 	copyOut := len(body) > sharedFrame && s.purpose != wire.ForAgent
@@ -42,11 +43,8 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 		defer s.meter.Charge(int64(-len(body)))
 	}
 	var arrived arrivals
-	for first := true; r.More(); first = false {
-		requests, ops := s.decode(r, handOffOps(decoded), copyOut, &arrived)
-		if r.Err() != nil || first && !isWellFormed(body[len(body)-r.Len():], maxOpsInFrame-ops) {
-			return wire.ErrMalformed
-		}
+	for left > 0 {
+		requests, ops := s.decode(r, &left, handOffOps(decoded), copyOut, &arrived)
 		if len(requests) > 0 {
 			decoded.Add(int64(ops))
 			s.meter.Charge(int64(ops) * decodedOpCost)
@@ -68,46 +66,43 @@ func handOffOps(decoded *atomic.Int64) int {
 	return maxHandOffOps
 }
 
-// isWellFormed reports whether the rest of a frame is whole commands, with at most so many operations.
-func isWellFormed(rest []byte, maxOps int) bool {
-	if len(rest) == 0 {
-		return true
-	}
-	scratch := make([]kv.Op, kv.MaxOps)
-	for r := codec.NewReader(rest); r.More(); {
+// countCommands also reports whether a frame is whole commands, within maxOpsInFrame. Reading a frame twice costs less than
+// allocating for commands that it does not have.
+func countCommands(body []byte) (commands int, ok bool) {
+	var scratch [4]kv.Op
+	for r, ops := codec.NewReader(body), 0; r.More(); commands++ {
 		r.Uint()
-		cmd := kv.ReadCommandInto(r, scratch)
-		maxOps -= max(1, len(cmd.Ops))
-		if r.Err() != nil || maxOps < 0 {
-			return false
+		ops += max(1, len(kv.ReadCommandInto(r, scratch[:]).Ops))
+		if r.Err() != nil || ops > maxOpsInFrame {
+			return 0, false
 		}
 	}
-	return true
+	return commands, true
 }
 
-// decode reads the commands of one hand-off, and counts their operations. It leaves those that were refused in s.refused,
+// decode reads one hand-off of the commands that are left, and counts their operations. It puts the refused in s.refused,
 // and allocates nothing for them. It keeps no spare room for later, since that would keep this frame too.
-func (s *session) decode(r *codec.Reader, maxOps int, copyOut bool, arrived *arrivals) (requests []replica.Request, ops int) {
+func (s *session) decode(r *codec.Reader, left *int, maxOps int, copyOut bool, arrived *arrivals) (requests []replica.Request, ops int) {
 	var shedders admission.Shedders
 	if s.purpose != wire.ForAgent {
 		shedders = s.node.Shedders()
 	}
 	s.refused = s.refused[:0]
 	var spareOps []kv.Op
-	for r.More() && ops < maxOps && len(requests) < maxHandOff {
-		expected := min(1+r.Len()/bytesPerCommand, maxOps-ops)
+	for ; *left > 0 && ops < maxOps && len(requests) < maxHandOff; *left-- {
+		expected := min(*left, maxOps-ops)
 		if len(spareOps) == 0 {
 			spareOps = make([]kv.Op, min(expected, kv.MaxOps))
 		}
 		call, cmd := wire.CallID(r.Uint()), kv.ReadCommandInto(r, spareOps)
 		ops += max(1, len(cmd.Ops))
-		if r.Err() != nil {
-			break
-		}
 		if err := s.check(&cmd); err != nil {
-			result := kv.Failure(kv.BadRequest, "%v", err)
-			s.turnedAway(&cmd, result.Code)
-			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
+			s.turnAway(call, &cmd, kv.Failure(kv.BadRequest, "%v", err))
+			continue
+		}
+		restore, found := s.resolveAlias(&cmd)
+		if !found {
+			s.turnAway(call, &cmd, kv.Result{Code: kv.NotHome})
 			continue
 		}
 		p := cmd.Position()
@@ -125,10 +120,16 @@ func (s *session) decode(r *codec.Reader, maxOps int, copyOut bool, arrived *arr
 			requests = slices.Grow(requests, min(expected, maxHandOff-len(requests)))
 		}
 		requests = append(requests, replica.Request{
-			Command: cmd, Position: p, Caller: arrived.callerOf(s, &cmd), Call: uint64(call), Agent: s.purpose == wire.ForAgent,
+			Command: cmd, Position: p, Caller: restoring(arrived.callerOf(s, &cmd), restore),
+			Call: uint64(call), Agent: s.purpose == wire.ForAgent,
 		})
 	}
 	return requests, ops
+}
+
+func (s *session) turnAway(call wire.CallID, cmd *kv.Command, result kv.Result) {
+	s.turnedAway(cmd, result.Code)
+	s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
 }
 
 // copyOps returns a command's operations with bytes of their own.

@@ -1,6 +1,7 @@
 package clientconn
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -12,10 +13,28 @@ const (
 	// refusalDelay holds a client that retries at once to fifty attempts a second.
 	refusalDelay = 20 * time.Millisecond
 
-	// readDelay follows a frame that was partly refused, if no other is waiting, so
+	// readDelay follows a frame that was partly refused, once no other is waiting, so
 	// that the next read finds several.
 	readDelay = 4 * time.Millisecond
 )
+
+// A Socket is what lies beneath a connection and its TLS. Only it can tell that no frame is waiting.
+type Socket interface {
+	PauseWhenEmpty(time.Duration)
+}
+
+type socketKey struct{}
+
+// WithSocket tells Serve the socket of its connection.
+func WithSocket(ctx context.Context, socket Socket) context.Context {
+	return context.WithValue(ctx, socketKey{}, socket)
+}
+
+func pauseWhenEmpty(ctx context.Context) {
+	if socket, ok := ctx.Value(socketKey{}).(Socket); ok {
+		socket.PauseWhenEmpty(readDelay)
+	}
+}
 
 // refusals gathers the answers to requests that were turned away at the shedder.
 type refusals struct {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
@@ -59,8 +60,14 @@ type Node interface {
 	// Frames returns the memory for arriving frames that all the node's sessions share.
 	Frames() *FrameMemory
 
+<<<<<<< HEAD
 	// AgreedTime returns the cell time, or zero until clocks have agreed on it.
 	AgreedTime() kv.Timestamp
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	// ResolveAlias is fleet.Aliases.Resolve, by the node's map.
+	ResolveAlias(alias keyspace.TableID, p keyspace.Position) (table fleet.Resolved, groupCopy keyspace.TableID, found bool)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// Locate asks other nodes, or holds a question, only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
@@ -97,7 +104,8 @@ type session struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	queue   net.Buffers
-	unsent  int
+	queued  int // The bytes that the queue keeps in memory.
+	unsent  int // Those, and the bytes that are being written.
 	closed  bool
 
 	unsentSince time.Time // When the present write began, or the first frame for the next was queued.
@@ -145,8 +153,8 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	case err != nil:
 		return err
 	case kind == wire.KindCommands:
-		if err = s.submit(ctx, body); len(s.refused) > 0 && reader.Buffered() == 0 {
-			time.Sleep(readDelay)
+		if err = s.submit(ctx, body); len(s.refused) > 0 {
+			pauseWhenEmpty(ctx)
 		}
 		return err
 	case kind == wire.KindPing:
@@ -184,7 +192,7 @@ func (s *session) admitLocate() bool { return !s.meter.IsCrowded() && s.replies.
 func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
 	if routes, err := s.node.Locate(ctx, q, mayWait); err == nil {
 		routes.Paginate()
-		s.send(wire.JSONFrame(wire.KindRoutes, routes))
+		s.send(routes.Frame())
 	}
 }
 
@@ -192,9 +200,11 @@ func (s *session) check(cmd *kv.Command) error {
 	switch {
 	case s.purpose == wire.ForAgent && cmd.IsInternal():
 		return nil
-	case s.purpose != wire.ForAgent && (cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable || fleet.IsSystem(cmd.Table)):
+	case s.purpose == wire.ForAgent:
+		return cmd.ValidateStored()
+	case cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable || fleet.IsSystem(cmd.Table) && !fleet.MayBeAlias(cmd.Table):
 		return errors.New("the cell's own tables are not open to clients")
-	case s.purpose != wire.ForAgent && cmd.Vouched:
+	case cmd.Vouched:
 		return errors.New("only a node can vouch for a standby")
 	}
 	return cmd.Validate()
@@ -225,15 +235,27 @@ func (s *session) flush() {
 func (s *session) send(frame []byte) {
 	s.mu.Lock()
 	if !s.closed {
-		if s.unsent == 0 {
-			s.unsentSince = time.Now()
-		}
-		s.queue = append(s.queue, frame)
-		s.addUnsent(len(frame))
-		s.changed.Broadcast()
+		s.writeOrQueue(frame)
 	}
 	s.mu.Unlock()
 	s.replies.disconnectSlowest()
+}
+
+// writeOrQueue wakes the writing goroutine only for what the socket does not take at once. It needs s.mu.
+func (s *session) writeOrQueue(frame []byte) {
+	rest := frame
+	if s.unsent == 0 {
+		if len(frame) <= wire.MaxTryWrite {
+			var done bool
+			if rest, done = wire.TryWriteFrames(s.conn, frame); done {
+				return
+			}
+		}
+		s.unsentSince = time.Now()
+	}
+	s.queue, s.queued = append(s.queue, rest), s.queued+len(frame)
+	s.addUnsent(len(frame))
+	s.changed.Broadcast()
 }
 
 // addUnsent needs s.mu.
@@ -276,14 +298,9 @@ func (s *session) close() {
 
 func (s *session) write() {
 	defer s.close()
-	for sent := int64(0); ; {
-		frames := s.next(int(sent))
-		if frames == nil {
-			return
-		}
-		s.conn.SetWriteDeadline(time.Now().Add(timeToWrite(frames)))
-		var err error
-		if sent, err = wire.WriteFrames(s.conn, frames); err != nil {
+	for frames, size := s.next(0); frames != nil; frames, size = s.next(size) {
+		s.conn.SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(size/minWriteRate)*time.Second))
+		if _, err := wire.WriteFrames(s.conn, frames); err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				s.conn.Close() // The reader may be waiting for a frame.
 			}
@@ -292,17 +309,9 @@ func (s *session) write() {
 	}
 }
 
-func timeToWrite(frames net.Buffers) time.Duration {
-	size := 0
-	for _, frame := range frames {
-		size += len(frame)
-	}
-	return writeTimeout + time.Duration(size/minWriteRate)*time.Second
-}
-
 // next accounts for the bytes just sent, and waits for more. It returns nil
 // once the session is closed.
-func (s *session) next(sent int) (frames net.Buffers) {
+func (s *session) next(sent int) (frames net.Buffers, size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.closed { // Closing has released everything.
@@ -313,6 +322,7 @@ func (s *session) next(sent int) (frames net.Buffers) {
 		s.changed.Wait()
 	}
 	s.unsentSince = time.Now()
-	frames, s.queue = s.queue, nil
-	return frames
+	frames, size = s.queue, s.queued
+	s.queue, s.queued = nil, 0
+	return frames, size
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
@@ -98,6 +99,10 @@ func (r *rig) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Rou
 func (r *rig) Shedders() admission.Shedders { return r.gate.Shedders() }
 
 func (r *rig) Traffic() *stats.Meter { return &r.meter }
+
+func (r *rig) ResolveAlias(keyspace.TableID, keyspace.Position) (fleet.Resolved, keyspace.TableID, bool) {
+	return fleet.Resolved{}, 0, false
+}
 
 func (r *rig) AfterTurn(f func()) { r.afterTurn = append(r.afterTurn, f) }
 
@@ -370,6 +375,21 @@ func TestAStandingQueueIsRefusedBeforeQueueingAndNotAtOnce(t *testing.T) {
 		}
 		if got := r.codes(); !maps.Equal(got, map[wire.CallID]kv.Code{0: kv.Overloaded, 2: kv.Overloaded}) || time.Since(sent) < refusalDelay {
 			t.Errorf("got %v after %v", got, time.Since(sent))
+		}
+	})
+}
+
+// A pipe gives its reader one write at a time, as TLS does, so a session never sees that more frames are waiting.
+func TestASessionThatIsRefusingKeepsUpWithAFrameEveryMillisecond(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.stand(1)
+		began := time.Now()
+		for range 1000 {
+			r.conn.Write(wire.Frame(wire.KindCommands, calls(get(1, "a"))))
+			time.Sleep(time.Millisecond)
+		}
+		if behind := time.Since(began) - time.Second; behind > refusalDelay {
+			t.Errorf("the session fell %v behind", behind)
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/client"
@@ -43,10 +44,21 @@ const classHeader = "Cellstone-Class"
 
 type batchKey struct{}
 
-// New returns the API's handler, and the path under which to mount it. Several may share a budget for their calls.
-// The calls that fail are counted in traffic.
-func New(c *client.Client, budget *fairshare.Budget, traffic *stats.Meter) (path string, h http.Handler) {
-	path, h = cellstonev1connect.NewStoreServiceHandler(service{c, traffic},
+// The paths under which to mount the API's handler.
+const (
+	StorePath     = "/" + cellstonev1connect.StoreServiceName + "/"
+	InventoryPath = "/" + cellstonev1connect.InventoryServiceName + "/"
+	FeedPath      = "/" + cellstonev1connect.FeedServiceName + "/"
+)
+
+// Serves reports whether a path is part of the API.
+func Serves(path string) bool {
+	return strings.HasPrefix(path, StorePath) || strings.HasPrefix(path, InventoryPath) || strings.HasPrefix(path, FeedPath)
+}
+
+// New returns the API's handler. Several may share a budget for their calls. The calls that fail are counted in traffic.
+func New(c *client.Client, budget *fairshare.Budget, traffic *stats.Meter) http.Handler {
+	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxMessageSize),
 		connect.WithCompressMinBytes(4<<10),
 		connect.WithCodec(deferringCodec{boundedProto{}}),
@@ -54,13 +66,17 @@ func New(c *client.Client, budget *fairshare.Budget, traffic *stats.Meter) (path
 		connect.WithCodec(deferringCodec{strictJSON{"json; charset=utf-8"}}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(guard)),
 	)
-	return path, admit(budget, traffic, h)
+	mux := http.NewServeMux()
+	mux.Handle(cellstonev1connect.NewStoreServiceHandler(service{c, traffic}, options))
+	mux.Handle(cellstonev1connect.NewInventoryServiceHandler(inventoryService{c, traffic}, options))
+	mux.Handle(cellstonev1connect.NewFeedServiceHandler(feedService{c, traffic}, options))
+	return admit(budget, traffic, mux)
 }
 
 // Reflection returns, by path, the handlers with which tools such as grpcurl
 // discover the API.
 func Reflection() map[string]http.Handler {
-	reflector := grpcreflect.NewStaticReflector(cellstonev1connect.StoreServiceName)
+	reflector := grpcreflect.NewStaticReflector(cellstonev1connect.StoreServiceName, cellstonev1connect.InventoryServiceName, cellstonev1connect.FeedServiceName)
 	limit := connect.WithReadMaxBytes(64 << 10)
 	path, handler := grpcreflect.NewHandlerV1(reflector, limit)
 	oldPath, oldHandler := grpcreflect.NewHandlerV1Alpha(reflector, limit)
@@ -70,7 +86,13 @@ func Reflection() map[string]http.Handler {
 // guard wraps every call.
 func guard(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+<<<<<<< HEAD
 		if err := cmp.Or(rejectUndecodable(req.Any()), rejectUnknownFields(req.Any())); err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if err := rejectUnknownFields(req.Any()); err != nil {
+=======
+		if err := rejectUnknownFields(req.Any().(proto.Message).ProtoReflect()); err != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			return nil, toStatus(err)
 		}
 		if req.HTTPMethod() == http.MethodPost && len(req.Peer().Query) > 0 {
@@ -82,6 +104,9 @@ func guard(next connect.UnaryFunc) connect.UnaryFunc {
 		switch class := req.Header().Get(classHeader); class {
 		case "":
 		case "batch":
+			if strings.HasPrefix(req.Spec().Procedure, InventoryPath) {
+				return nil, toStatus(invalid("an inventory's calls cannot be batch work, so leave out " + classHeader))
+			}
 			ctx = context.WithValue(ctx, batchKey{}, true)
 		default:
 			return nil, toStatus(invalid(fmt.Sprintf("the only %s is batch, and not %q", classHeader, class)))

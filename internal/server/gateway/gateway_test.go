@@ -54,7 +54,7 @@ func openListener(t *testing.T, answer kv.Result) *listener {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle(gateway.New(c, d.budget, &d.traffic))
+	mux.Handle(gateway.StorePath, gateway.New(c, d.budget, &d.traffic))
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}

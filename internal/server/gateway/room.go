@@ -51,7 +51,11 @@ func HeaderSize(r *http.Request) int {
 	return size
 }
 
-var readProcedures = []string{cellstonev1connect.StoreServiceGetProcedure, cellstonev1connect.StoreServiceScanProcedure}
+var readProcedures = []string{
+	cellstonev1connect.StoreServiceGetProcedure, cellstonev1connect.StoreServiceScanProcedure,
+	cellstonev1connect.InventoryServiceNewCartIdProcedure, cellstonev1connect.InventoryServiceGetCartProcedure,
+	cellstonev1connect.InventoryServiceGetStockProcedure,
+}
 
 // admit refuses a call before reading it, or as soon as its message does not fit.
 func admit(budget *fairshare.Budget, traffic *stats.Meter, next http.Handler) http.Handler {

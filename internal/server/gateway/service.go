@@ -66,10 +66,21 @@ func noRoomForReply(res *client.Result, wrote bool) error {
 	if !wrote {
 		return errNoRoom
 	}
+	return replyDropped(txn.RequestId)
+}
+
+// replyDropped is the error of a write that has taken effect, but whose reply does not fit.
+func replyDropped(requestID string) error {
 	failure := *errNoRoom
 	failure.Outcome = client.ErrUnknown
 	failure.Message = "this node has no room for the reply"
+<<<<<<< HEAD
 	failure.RequestID = res.RequestID()
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	failure.RequestID = txn.RequestId
+=======
+	failure.RequestID = requestID
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	return &failure
 }
 
@@ -142,7 +153,11 @@ func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanRespons
 		return nil, err
 	}
 	items := itemsOf(res, func(int) bool { return true })
-	return &pb.ScanResponse{Items: items, More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}, nil
+	resp := &pb.ScanResponse{Items: items, More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}
+	if res.Cursor != "" {
+		resp.Cursor = new(string(res.Cursor))
+	}
+	return resp, nil
 }
 
 func (s service) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {

@@ -10,8 +10,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/cellstone/cellstone/api/cellstone/v1"
@@ -105,11 +103,22 @@ func hasAdd(message any, matches func(*pb.AddRequest) bool) bool {
 	return false
 }
 
-func rejectUnknownFields(request any) error {
-	return protorange.Range(request.(proto.Message).ProtoReflect(), func(path protopath.Values) error {
-		if m, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok && len(m.GetUnknown()) > 0 {
-			return invalid(fmt.Sprintf("%s has a field that this version of Cellstone does not know", m.Descriptor().Name()))
+// rejectUnknownFields does not use package protorange, which costs more than all the rest of decoding. No request has a map.
+func rejectUnknownFields(m protoreflect.Message) (err error) {
+	if len(m.GetUnknown()) > 0 {
+		return invalid(fmt.Sprintf("%s has a field that this version of Cellstone does not know", m.Descriptor().Name()))
+	}
+	fields := m.Descriptor().Fields()
+	for i := 0; i < fields.Len() && err == nil; i++ {
+		switch field := fields.Get(i); {
+		case field.Message() == nil || field.IsMap() || !m.Has(field):
+		case field.IsList():
+			for list, j := m.Get(field).List(), 0; j < list.Len() && err == nil; j++ {
+				err = rejectUnknownFields(list.Get(j).Message())
+			}
+		default:
+			err = rejectUnknownFields(m.Get(field).Message())
 		}
-		return nil
-	})
+	}
+	return err
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/auditlog"
 	"github.com/cellstone/cellstone/internal/auth/credentials"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
@@ -114,11 +113,7 @@ func tooWeak(need adminapi.Need) string {
 
 // listenerFor returns the node as the holder of a grant sees it.
 func (d *listeners) listenerFor(grant access.Grant) clientconn.Node {
-	unrestricted := sessionNode{d.plane, d.member}
-	var listener clientconn.Node = unrestricted
-	if !grant.MayWrite(access.AllTables) {
-		listener = &roleGuard{sessionNode: unrestricted, grant: grant, tables: map[keyspace.TableID]rights{}}
-	}
+	var listener clientconn.Node = newRoleGuard(sessionNode{d.plane, d.member}, grant)
 	if grant.Task != nil {
 		listener = &taskGuard{Node: listener, plane: d.plane, holder: grant.Task.Holder}
 	}

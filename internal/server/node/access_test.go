@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -48,8 +49,15 @@ func TestATasksTokenOpensOnlyKeys(t *testing.T) {
 		}
 	}
 	for _, purpose := range []wire.Purpose{wire.ForAgent, wire.ForPeer} {
-		if code := n.knock(t, opening(wire.Hello{Version: purpose.Version(), Purpose: purpose, Token: signed})); code != wire.RejectForbidden {
+		if code := n.knock(t, opening(wire.Hello{Version: versionFor(purpose), Purpose: purpose, Token: signed})); code != wire.RejectForbidden {
 			t.Errorf("as %s: %q", purpose, code)
 		}
 	}
+}
+
+func versionFor(purpose wire.Purpose) int {
+	if purpose.IsBetweenNodes() {
+		return int(release.Newest)
+	}
+	return wire.ClientVersion
 }

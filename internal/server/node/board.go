@@ -99,17 +99,16 @@ func (b *board) awaitNews(ctx context.Context, have wire.Have, seen func(*notice
 // doubt tells the host that somebody is looking for a range's leader, who may be silent.
 func (p *plane) doubt(n *notice) {
 	if n.Leader != 0 && n.Leader != p.self && n.mayDoubt(p.uptime.read()) {
-		select {
-		case p.events <- func() { p.host.Doubt(n.Range.ID) }:
-		default: // So busy a host is alert already.
-		}
+		p.offer(func() { p.host.Doubt(n.Range.ID) }) // So busy a host is alert already.
 	}
 }
 
 // leads describes the ranges here within bounds, for a client.
 func (p *plane) leads(bounds keyspace.Bounds) (leads []multiraft.Lead) {
 	for _, n := range p.board.within(bounds) {
-		p.doubt(n)
+		if bounds.First == bounds.Last { // Whoever asks about more keys lacks their routes, and has no reason to doubt a leader.
+			p.doubt(n)
+		}
 		leads = append(leads, n.Lead)
 	}
 	return leads

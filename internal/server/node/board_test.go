@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
@@ -49,7 +50,7 @@ func TestAQuestionIsHeldUntilThereIsNews(t *testing.T) {
 // No goroutine serves this plane's events, as if its host were in an endless turn.
 func TestQuestionsNeitherWaitForTheHostNorFloodIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		p := &plane{loop: newLoop(t.Context(), nil), self: 1}
+		p := &plane{loop: newLoop(t.Context(), nil, new(poller.Poller)), self: 1}
 		p.board.put([]multiraft.Lead{{Range: cell.Range{ID: 7}, Leader: 2, Term: 5}})
 		for range 1000 {
 			if leads := p.leads(cell.Range{}.Bounds); len(leads) != 1 || leads[0].Leader != 2 {

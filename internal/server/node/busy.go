@@ -1,7 +1,18 @@
 package node
 
 import (
+<<<<<<< HEAD
 	"runtime"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+=======
+	"fmt"
+	"os"
+	"strings"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"sync"
 	"time"
 
@@ -51,5 +62,5 @@ func (r reading) busySince(last reading) float64 {
 func processTime() time.Duration {
 	var used unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // It fails only for bad arguments.
-	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(workThreads())
 }

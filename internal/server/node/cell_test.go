@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/credentials"
+	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/server/node"
@@ -32,6 +33,7 @@ func configOf(name, dir string, join ...string) node.Config {
 		Name: name, Domain: "rack-" + name, DataDir: dir, Listen: "127.0.0.1:0", Join: join,
 		Access: credentials.Settings{Insecure: true, AdminToken: token, NodeSecret: nodeSecret},
 		Logger: slog.New(slog.DiscardHandler), CacheSize: 8 << 20, MemTableSize: 1 << 20, MinFreeSpace: 1, StopTimeout: time.Millisecond,
+		Policy: placement.Policy{RangesPerNode: 2},
 	}
 }
 

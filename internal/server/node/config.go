@@ -33,6 +33,7 @@ type Config struct {
 	DataDir    string
 	Listen     string
 	Advertise  string
+	DNSListen  string // Empty for no DNS.
 	Join       []string
 	Directory  []string // Empty for a cell that stands alone.
 	FaultsFile string
@@ -53,6 +54,7 @@ type Config struct {
 	CacheSize    bytesize.Size
 	MemTableSize bytesize.Size
 	SnapshotRate bytesize.Size
+	BackfillRate bytesize.Size
 	MinFreeSpace bytesize.Size
 	BacklogSize  bytesize.Size
 
@@ -83,7 +85,7 @@ func (c Config) withDefaults() Config {
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, 32<<20)
 	c.MinFreeSpace = cmp.Or(c.MinFreeSpace, 512<<20)
 	c.StreamInterval = cmp.Or(c.StreamInterval, 50*time.Millisecond)
-	c.BacklogSize = cmp.Or(c.BacklogSize, 256<<20)
+	c.BacklogSize = cmp.Or(c.BacklogSize, 2<<30)
 	return c
 }
 
@@ -105,6 +107,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files; at most three for each MiB of --memory); nodes and operators have a reserve")
 	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders: less for a busy peer, and more with jitter; between regions, use 1s")
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, then for gRPC and JSON calls to end, and then for Redis commands")
+	flags.StringVar(&c.DNSListen, "dns-listen", "", "answer DNS questions about services at this `host:port`, with no token")
 	flags.DurationVar(&c.RedisTimeout, "redis-timeout", c.RedisTimeout, "how long a Redis command may take from its arrival; keep it under the clients' own timeout, after which they send it again")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
 	flags.DurationVar(&c.OwnIDWindow, "own-id-window", c.OwnIDWindow, "how long a caller's own request id is remembered, if that is longer than --retry-window")
@@ -119,6 +122,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.NoDiskReserve, "no-disk-reserve", c.NoDiskReserve,
 		"set no disk space aside, which saves about 95MiB; on a full disk the node then waits, and cannot vote or start")
 	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
+	flags.Var(&c.BackfillRate, "backfill-rate",
+		"the most that new standbys copy into the whole cell each second; give all its nodes the same (default: 64MiB for each checkout node)")
 	flags.Var(&c.BacklogSize, "backlog-size", "how much a range keeps for its standby; one that falls further behind is backfilled again")
 	flags.Var(&c.NodeBacklogSize, "node-backlog-size",
 		"how much all the node's ranges together keep for their standbys; beyond it, the standbys that are furthest "+
@@ -152,6 +157,8 @@ func (c Config) validate() error {
 		return errors.New("--memory is at least 256MiB")
 	case c.MaxConnections > int(c.connectionMemory()/connectionCost):
 		return fmt.Errorf("--max-connections is at most three for each MiB of --memory, which makes %d; raise --memory for more", c.connectionMemory()/connectionCost)
+	case c.BackfillRate != 0 && c.BackfillRate < 64<<10:
+		return errors.New("--backfill-rate is at least 64KiB")
 	case c.BacklogSize < 1<<20: // Twice eval.BatchSize, so that no one entry that counts toward it can fill it.
 		return errors.New("--backlog-size is at least 1MiB")
 	case min(c.LogSize, c.memTableSize()) < 1<<20 || c.LogSize > 64<<30 || c.memTableSize() > 1<<30:

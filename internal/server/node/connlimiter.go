@@ -53,6 +53,8 @@ type connLimiter struct {
 	requests    atomic.Int64
 	maxRequests int64
 
+	clients *atomic.Int64 // Counts the connections that sit, apart from those of nodes.
+
 	mu       sync.Mutex
 	standing list.List             // Of connections, the oldest first.
 	seated   map[string]*list.List // The connections of each caller, likewise. Nodes are not here.
@@ -98,6 +100,7 @@ func newConnLimiter(cfg Config) *connLimiter {
 		maxHeld:      int64(cfg.unrefusableMemory()), logger: cfg.Logger,
 		ledger:      ledger{limit: int64(cfg.callerMemory())},
 		maxRequests: cfg.maxRequests(),
+		clients:     new(atomic.Int64),
 		seated:      map[string]*list.List{}, holders: map[string]*holdings{},
 	}
 }
@@ -191,6 +194,7 @@ func (v *trackedConn) sit(grant access.Grant, mayReserve bool) bool {
 		v.caller = caller
 		v.hold(held)
 		v.entry = h.seated[caller].PushBack(v)
+		h.clients.Add(1)
 	}
 	return true
 }
@@ -338,6 +342,7 @@ func (v *trackedConn) evict() {
 	if v.entry != nil {
 		h.seated[v.caller].Remove(v.entry)
 		v.entry = nil
+		h.clients.Add(-1)
 		if h.seated[v.caller].Len() == 0 {
 			delete(h.seated, v.caller)
 		}

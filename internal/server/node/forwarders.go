@@ -101,7 +101,9 @@ func (g *forwarders) release(f *forwarder) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	f.calls, f.used = f.calls-1, time.Now()
-	f.expiry.Reset(forwarderIdle)
+	if f.calls == 0 {
+		f.expiry.Reset(forwarderIdle)
+	}
 }
 
 func (g *forwarders) open(token string) (*forwarder, error) {
@@ -119,7 +121,7 @@ func (g *forwarders) open(token string) (*forwarder, error) {
 		return nil, err
 	}
 	f := &forwarder{client: c}
-	_, f.handler = gateway.New(c, room, g.traffic)
+	f.handler = gateway.New(c, room, g.traffic)
 	f.expiry = time.AfterFunc(forwarderIdle, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -32,6 +33,13 @@ type guard struct {
 }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if gateway.Serves(r.URL.Path) {
+		if r.ProtoMajor == 2 {
+			growStack()
+		}
+		g.plane.poller.BeginCall()
+		defer g.plane.poller.EndCall()
+	}
 	from := r.Context().Value(originKey{}).(origin)
 	requests := &from.trackedConn.connLimiter.requests
 	requests.Add(1)
@@ -51,6 +59,15 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	g.serve(reply, r, rule, from, grant, err)
 	reply.finish()
+}
+
+// growStack takes a new goroutine's stack to the 16 KiB that a call needs. One copy of a few frames costs far less than
+// two or three copies of many.
+//
+//go:noinline
+func growStack() {
+	var frame [8 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // serve is given what identify returned.
@@ -88,7 +105,7 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 		deny(w, r, wire.RejectNotReady, "this node has all the connections that it can take; nothing was changed")
 		return
 	}
-	if !grant.Node && rule.Need != adminapi.NeedAnyone && !strings.HasPrefix(r.URL.Path, gatewayPath) {
+	if !grant.Node && rule.Need != adminapi.NeedAnyone && !gateway.Serves(r.URL.Path) {
 		share, cost := g.openShare(grant, rule.Need, from), adminCost(r, rule.Need)
 		defer share.Close()
 		if !share.Take(cost) {
@@ -112,6 +129,8 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	defer g.credentialManager.Watch(grant, cancel)()
 	if r = r.WithContext(ctx); rule.Action != "" && !(grant.Node && rule.Need == adminapi.NeedJoin) { // A renewal is routine.
 		g.events.Serve(rule, g.mux, w, r)
+	} else if gateway.Serves(r.URL.Path) {
+		g.forwarders.ServeHTTP(w, r)
 	} else {
 		g.mux.ServeHTTP(w, r)
 	}
@@ -128,6 +147,9 @@ func (g guard) openShare(grant access.Grant, need adminapi.Need, from origin) *f
 
 // servesNothingAt reports whether neither a rule nor a handler has a request's path.
 func (g guard) servesNothingAt(r *http.Request) bool {
+	if gateway.Serves(r.URL.Path) { // Nearly all requests are these, and need not pay for two searches.
+		return false
+	}
 	ruleFinder, _ := rules()
 	if _, ruled := ruleFinder.Handler(r); ruled != "" {
 		return false

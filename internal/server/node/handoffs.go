@@ -47,7 +47,7 @@ func (l *loop) handOn(ctx context.Context, requests []replica.Request, room hand
 		}
 	}
 	if batch.size <= smallHandOff {
-		put(ctx, l, l.requests, batch)
+		l.enqueue(ctx, batch)
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,9 +58,5 @@ func (l *loop) handOn(ctx context.Context, requests []replica.Request, room hand
 	if room.Acquire(ctx, batch.size) != nil {
 		return
 	}
-	select {
-	case l.requests <- batch:
-	case <-ctx.Done():
-		batch.take()
-	}
+	l.enqueue(ctx, batch)
 }

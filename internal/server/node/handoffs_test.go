@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
@@ -16,7 +17,7 @@ func TestRequestsThatWaitForABusyLoopAreBoundedInBytes(t *testing.T) {
 		const senders = 200
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		l := newLoop(ctx, func(err error) { t.Error(err) })
+		l := newLoop(ctx, func(err error) { t.Error(err) }, new(poller.Poller))
 		p := newPrefetcher(l, new(slowDisk), 8<<20, 2, maxHandOffMemory)
 		send := func(value []byte, agent bool) {
 			op := kv.Op{Kind: kv.Put, Key: []byte("cached"), Value: value}

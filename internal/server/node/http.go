@@ -8,6 +8,8 @@ import (
 	"net/http/pprof"
 	"runtime"
 	"sync/atomic"
+
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A handoff is the listener of the HTTP server. It accepts the connections
@@ -67,6 +69,9 @@ type peekedConn struct {
 
 func (c peekedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 
+// TryWrite is for wire.TryWrite.
+func (c peekedConn) TryWrite(b []byte) int { return wire.TryWrite(c.Conn, b) }
+
 func (c peekedConn) Close() error {
 	defer c.closed()
 	return c.Conn.Close()
@@ -86,6 +91,7 @@ type pacedConn struct {
 	peekedConn
 	writing chan struct{} // It is full during a write.
 	reads   atomic.Uint32
+	out     coalescer
 
 	isHTTP2       bool
 	changes       atomic.Uint32 // Of its http.ConnState.
@@ -94,14 +100,16 @@ type pacedConn struct {
 }
 
 func newPacedConn(conn peekedConn) *pacedConn {
-	return &pacedConn{peekedConn: conn, writing: make(chan struct{}, 1), streams: streamGate{skip: http2PrefaceSize}}
+	return &pacedConn{peekedConn: conn, out: coalescer{conn: conn}, writing: make(chan struct{}, 1), streams: streamGate{skip: http2PrefaceSize}}
 }
 
 func (c *pacedConn) Write(b []byte) (int, error) {
 	c.writing <- struct{}{}
 	defer func() { <-c.writing }()
-	return c.peekedConn.Write(b)
+	return c.out.write(b, c.isHTTP2 && c.from.trackedConn.connLimiter.requests.Load() >= busyRequests)
 }
+
+func (c *pacedConn) Close() error { return c.out.close() }
 
 func (c *pacedConn) Read(b []byte) (int, error) {
 	reads := c.reads.Add(1)

@@ -84,7 +84,7 @@ func (c *pacedConn) dismiss(changes uint32) {
 	c.writing <- struct{}{}
 	defer func() { <-c.writing }()
 	if c.changes.Load() == changes { // So the server is not in the middle of a reply.
-		_, _ = c.peekedConn.Write(goAway(anyStream)) // The caller may have gone.
+		_, _ = c.out.write(goAway(anyStream), false) // The caller may have gone.
 	}
 }
 
@@ -98,7 +98,7 @@ func (c *pacedConn) hangUp(changes uint32) {
 	c.writing <- struct{}{}
 	defer func() { <-c.writing }()
 	if c.changes.Load() == changes {
-		_, _ = c.peekedConn.Write(goAway(c.streams.seal())) // The caller may have gone.
+		_, _ = c.out.write(goAway(c.streams.seal()), false) // The caller may have gone.
 		c.Close()
 	}
 }
@@ -111,6 +111,10 @@ func (c *pacedConn) stopTimers() {
 
 // SetReadDeadline is what http.ResponseController calls.
 func (r *boundedReply) SetReadDeadline(at time.Time) error {
+	if extension := at.Sub(r.readBy); extension >= 0 && extension < time.Second { // It is not worth a new timer.
+		return nil
+	}
+	r.readBy = at
 	return r.setDeadline(&r.reading, at, (*http.ResponseController).SetReadDeadline)
 }
 

@@ -23,6 +23,17 @@ func newNudger(dial wire.DialFunc) *http.Client {
 	}}
 }
 
+func (d *actorLoop) jobs() *actorhost.Jobs {
+	return &actorhost.Jobs{
+		Node: d.plane.cfg.Name, Token: d.taskToken, Runner: d.plane.runner, Cell: d,
+		PostToSchedulers: d.postToSchedulers, PostToHost: d.enqueue,
+	}
+}
+
+func (d *actorLoop) postToSchedulers(event func(*actorhost.Schedulers)) {
+	d.schedulerQueue.enqueue(func() { event(d.schedulers) })
+}
+
 // Members implements scheduler.Cell.
 func (d *actorLoop) Members() *cell.Map { return d.member.Map() }
 

@@ -40,6 +40,7 @@ func (k *keepAlive) expect(due time.Duration, promised bool) {
 
 // run calls send whenever it finds the loop late, until ctx ends. The loop's clock counts from started.
 func (k *keepAlive) run(ctx context.Context, started time.Time, send func(idle time.Duration)) {
+	lateness := func() time.Duration { return time.Since(started) - time.Duration(k.due.Load()) }
 	for {
 		select {
 		case <-ctx.Done():
@@ -47,9 +48,8 @@ func (k *keepAlive) run(ctx context.Context, started time.Time, send func(idle t
 		case <-k.start:
 		}
 		for k.promised.Load() && ctx.Err() == nil {
-			time.Sleep(keepAliveEvery)
-			late := time.Since(started) - time.Duration(k.due.Load())
-			if late > 0 && late < wedgedAfter {
+			time.Sleep(keepAliveEvery + min(max(-lateness(), 0), keepAliveEvery)) // The loop cannot be late before it is due.
+			if late := lateness(); late > 0 && late < wedgedAfter {
 				send(keepAliveEvery)
 			}
 		}

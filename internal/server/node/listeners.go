@@ -18,9 +18,11 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/pacing"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/adminserver"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
+	"github.com/cellstone/cellstone/internal/server/discovery"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 	"github.com/cellstone/cellstone/internal/server/redis"
 )
@@ -42,6 +44,7 @@ type listeners struct {
 	credentialManager *credentials.Manager
 	events            *auditlog.Log
 	redis             *redis.Listener
+	dns               *discovery.Sockets
 
 	versionWarned atomic.Int64 // See warnOfVersion.
 
@@ -66,6 +69,7 @@ func serve(ctx context.Context, listener net.Listener, d *listeners) error {
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })
 	conns.Go(func() { d.events.Run(ctx) })
+	conns.Go(func() { d.serveDNS(ctx) })
 	conns.Go(func() {
 		if err := d.credentialManager.Run(ctx); err != nil {
 			d.plane.fail(err)
@@ -80,6 +84,7 @@ func serve(ctx context.Context, listener net.Listener, d *listeners) error {
 func (d *listeners) accept(ctx context.Context, listener net.Listener, conns *sync.WaitGroup, web *handoff) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	connLimiter := newConnLimiter(d.cfg)
+	connLimiter.clients = &d.plane.clients
 	for {
 		connLimiter.ledger.slowDownAccepting()
 		conn, err := listener.Accept()
@@ -91,21 +96,26 @@ func (d *listeners) accept(ctx context.Context, listener net.Listener, conns *sy
 			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
 			continue
 		}
-		v := connLimiter.enter(conn)
+		socket := poller.NewSocket(conn.(*net.TCPConn))
+		v := connLimiter.enter(socket)
 		conns.Go(func() {
 			defer v.leave()
-			d.admit(ctx, v, web)
+			d.admit(ctx, v, socket, web)
 		})
 	}
 }
 
 // admit serves a connection until it ends. It tells our protocol from HTTP and
 // Redis's by the first bytes.
-func (d *listeners) admit(ctx context.Context, v *trackedConn, web *handoff) {
+func (d *listeners) admit(ctx context.Context, v *trackedConn, socket *poller.Socket, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
 	v.conn.SetReadDeadline(time.Now().Add(redis.LoginTimeout))
 	arrivals := redis.NewArrivals(v.conn)
-	conn, reader, from, err := d.unwrap(ctx, v.conn, meteredInput{arrivals, v})
+	shaking, endHandshake := context.WithCancel(ctx)
+	disarm := context.AfterFunc(v.stay, endHandshake) // One that waits for its turn does not notice that it was closed.
+	conn, reader, from, err := d.unwrap(shaking, v.conn, meteredInput{arrivals, v})
+	disarm()
+	endHandshake()
 	if from.trackedConn = v; err != nil {
 		return
 	}
@@ -115,10 +125,11 @@ func (d *listeners) admit(ctx context.Context, v *trackedConn, web *handoff) {
 	}
 	conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	if first[0] != wire.Magic[0] {
-		if redis.Opens(reader) {
+		switch isRedis := redis.Opens(reader); {
+		case d.plane.poller.AdoptCaller(socket) != nil:
+		case isRedis:
 			d.serveRedis(conn, reader, arrivals, from)
-		} else {
-			conn.SetReadDeadline(time.Time{})
+		default:
 			web.lend(conn, reader, from)
 		}
 		return
@@ -139,16 +150,26 @@ func (d *listeners) admit(ctx context.Context, v *trackedConn, web *handoff) {
 		wire.Reject(conn, code, why)
 		return
 	}
+	if hello.Purpose.IsBetweenNodes() {
+		stop, err := d.followDialer(hello, v.conn)
+		defer stop()
+		if err != nil {
+			wire.Reject(conn, wire.RejectNotReady, err.Error())
+			return
+		}
+	}
 	defer d.credentialManager.Watch(grant, func() { conn.Close() })()
 	switch {
 	case hello.RelayTo != "":
 		d.relay(ctx, conn, reader, hello)
 	case hello.Purpose == wire.ForPeer:
-		d.plane.mesh.Serve(conn, reader, hello)
+		if d.plane.poller.AdoptPeer(socket) == nil {
+			d.plane.mesh.Serve(conn, reader, hello, socket.Lend)
+		}
 	case hello.Purpose == wire.ForAgent: // Its answers may cross a link between regions.
 		clientconn.Serve(ctx, pacing.Wrap(conn, v.conn), reader, hello.Purpose, d.listenerFor(grant))
-	default:
-		ctx, cancel := context.WithCancel(fairshare.WithMeter(ctx, v))
+	case d.plane.poller.AdoptClient(socket) == nil:
+		ctx, cancel := context.WithCancel(clientconn.WithSocket(fairshare.WithMeter(ctx, v), socket))
 		defer cancel()
 		defer context.AfterFunc(v.stay, cancel)() // A session that is waiting for memory does not notice that it was closed.
 		clientconn.Serve(ctx, conn, reader, hello.Purpose, d.listenerFor(grant))
@@ -159,7 +180,7 @@ func (d *listeners) admit(ctx context.Context, v *trackedConn, web *handoff) {
 func (d *listeners) check(hello wire.Hello, grant access.Grant, unproven error) (code, why string) {
 	isPeer := hello.Purpose == wire.ForPeer
 	switch {
-	case hello.Version != hello.Purpose.Version():
+	case !hello.IsCompatible():
 		return wire.RejectVersion, d.refuseHello(hello, grant)
 	case unproven != nil:
 		return codeOf(unproven), unproven.Error()
@@ -199,7 +220,6 @@ func (d *listeners) isForeign(fleetID string) bool {
 func (d *listeners) httpServer(ctx context.Context) *http.Server {
 	mux := http.NewServeMux()
 	d.handleOperators(ctx, mux)
-	mux.Handle(gatewayPath, d.forwarders)
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}

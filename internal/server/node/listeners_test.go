@@ -16,6 +16,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -60,7 +61,7 @@ func TestNothingBeforeQueueingStopsANodeOrChangesAKey(t *testing.T) {
 		Table: routes.Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("key"), Value: []byte("touched")}},
 	}))
 	asClient := wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: token}
-	asPeer := wire.Hello{Version: wire.NodeVersion, Purpose: wire.ForPeer, Token: nodeSecret, CellID: routes.CellID, From: 99, To: 1}
+	asPeer := wire.Hello{Version: int(release.Newest), Purpose: wire.ForPeer, Token: nodeSecret, CellID: routes.CellID, From: 99, To: 1}
 
 	t.Run("hellos", func(t *testing.T) {
 		for name, tc := range map[string]struct {
@@ -125,7 +126,7 @@ func TestNothingBeforeQueueingStopsANodeOrChangesAKey(t *testing.T) {
 func TestANodeOutsideAnyCellServesNobody(t *testing.T) {
 	n := start(t, configOf("a", t.TempDir()))
 	for _, purpose := range []wire.Purpose{wire.ForClient, wire.ForPeer} {
-		if code := n.knock(t, opening(wire.Hello{Version: purpose.Version(), Purpose: purpose, Token: nodeSecret})); code != wire.RejectNotReady {
+		if code := n.knock(t, opening(wire.Hello{Version: versionFor(purpose), Purpose: purpose, Token: nodeSecret})); code != wire.RejectNotReady {
 			t.Errorf("a %s got %q", purpose, code)
 		}
 	}
@@ -199,7 +200,7 @@ func TestAFloodOfConnectionsLeavesRoomForPeers(t *testing.T) {
 		must(t, err)
 		defer conn.Close()
 	}
-	if code := n.knock(t, opening(wire.Hello{Version: wire.NodeVersion, Purpose: wire.ForPeer, Token: nodeSecret})); code != wire.RejectNotReady {
+	if code := n.knock(t, opening(wire.Hello{Version: int(release.Newest), Purpose: wire.ForPeer, Token: nodeSecret})); code != wire.RejectNotReady {
 		t.Errorf("a peer was answered with %q", code)
 	}
 	must(t, adminapi.Client{Addr: n.addr, Token: token}.Init(deadline(t)))

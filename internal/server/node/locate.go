@@ -3,11 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/membership"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
@@ -59,16 +60,21 @@ func (d sessionNode) Locate(ctx context.Context, q wire.Locate, mayWait bool) (w
 	}
 	routes := wire.Routes{Call: q.Call}
 	var held []keyspace.Bounds
+	var shared fleet.SharedTable
 	switch {
 	case q.Local != nil:
 		held = append(held, q.Bounds(*q.Local))
 	case d.plane.cfg.inFleet():
-		held = d.findSpans(ctx, &q, mayWait, &routes)
+		held, shared = d.findSpans(ctx, &q, mayWait, &routes)
 	default:
-		held, routes.Code = d.findTable(ctx, &q, mayWait)
+		held, routes.Code = d.findTable(ctx, &q, mayWait, &routes)
+		if q.Inventory {
+			routes.Inventory = describeInventory(q.Table, d.member.Map().InventoryLayout, nil)
+		}
 	}
 	m := d.member.Map()
 	routes.CellID, routes.Cell = m.CellID, m.Name
+<<<<<<< HEAD
 	if q.AsksForContacts() {
 		routes.Cells = d.contacts(m)
 	}
@@ -76,6 +82,16 @@ func (d sessionNode) Locate(ctx context.Context, q wire.Locate, mayWait bool) (w
 		for _, lead := range freshest(m, bounds, d.plane.leads(bounds)) {
 			routes.Ranges = append(routes.Ranges, route(m, lead))
 		}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	for _, bounds := range held {
+		for _, lead := range freshest(m, bounds, d.plane.leads(bounds)) {
+			routes.Ranges = append(routes.Ranges, route(m, lead))
+		}
+=======
+	d.plane.routes.Fill(ctx, &routes, d, &q, held, mayWait)
+	if shared.Name != "" {
+		useAliases(&routes, shared)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	return routes, cmp.Or(ctx.Err(), d.plane.ctx.Err())
 }
@@ -97,56 +113,41 @@ func (d sessionNode) contacts(own *cell.Map) (cells []wire.Cell) {
 }
 
 // findTable calls a table unknown only on the metadata range's word.
-func (d sessionNode) findTable(ctx context.Context, q *wire.Locate, mayWait bool) ([]keyspace.Bounds, kv.Code) {
-	table, known := d.member.Map().Table(q.Table)
+func (d sessionNode) findTable(ctx context.Context, q *wire.Locate, mayWait bool, routes *wire.Routes) ([]keyspace.Bounds, kv.Code) {
+	m := d.member.Map()
+	table, known := m.Table(q.Table)
 	if !known && !mayWait {
 		return nil, kv.NoQuorum
 	} else if !known {
 		ctx, cancel := context.WithTimeout(ctx, unknownWait)
 		defer cancel()
-		m, err := d.member.Refresh(ctx)
-		if err != nil {
+		var err error
+		if m, err = d.member.Refresh(ctx); err != nil {
 			return nil, kv.NoQuorum
 		}
 		if table, known = m.Table(q.Table); !known {
 			return nil, kv.UnknownTable
 		}
 	}
+	outrankDropped(routes, m, &table)
 	return []keyspace.Bounds{q.Bounds(table.ID)}, kv.OK
 }
 
-// freshest lays what the local replicas know over the map, within bounds.
-func freshest(m *cell.Map, bounds keyspace.Bounds, local []multiraft.Lead) []multiraft.Lead {
-	var mapped []multiraft.Lead
-	for _, p := range m.Ranges {
-		if !p.Bounds.Overlaps(bounds) || slices.ContainsFunc(local, func(l multiraft.Lead) bool {
-			return l.Range.Bounds.Overlaps(p.Bounds) && l.Range.Generation >= p.Generation
-		}) {
-			continue
+// outrankDropped gives a table of a cell that stands alone a span, if it has the name of one that was dropped. A client
+// that knew the dropped table gives it up only for a newer span. Table IDs are in no order, so the drops are counted.
+func outrankDropped(routes *wire.Routes, m *cell.Map, table *cell.Table) {
+	var drops uint64
+	for i := range m.Tables {
+		if m.Tables[i].Name == table.Name && m.Tables[i].ID != table.ID {
+			drops++
 		}
-		lead := multiraft.Lead{Range: p.Range, Leader: p.Leader}
-		local = slices.DeleteFunc(local, func(l multiraft.Lead) bool {
-			if l.Range.ID == p.ID {
-				lead.Leader, lead.Term = l.Leader, l.Term
-			}
-			return l.Range.Bounds.Overlaps(p.Bounds)
-		})
-		mapped = append(mapped, lead)
 	}
-	leads := append(mapped, local...)
-	slices.SortFunc(leads, func(a, b multiraft.Lead) int { return cmp.Compare(a.Range.Bounds.First, b.Range.Bounds.First) })
-	return leads
+	if drops > 0 {
+		routes.Spans = []wire.Span{{Last: math.MaxUint64, Epoch: 1, Revision: drops, Home: wire.Copy{Cell: m.Name, Table: table.ID}}}
+		routes.Cells = []wire.Cell{{Name: m.Name, ID: m.CellID}}
+	}
 }
 
-func route(m *cell.Map, lead multiraft.Lead) wire.Route {
-	r := wire.Route{Range: uint64(lead.Range.ID), Bounds: lead.Range.Bounds, Generation: uint64(lead.Range.Generation), Term: lead.Term}
-	for _, id := range lead.Range.Voters() {
-		if node, ok := m.Node(id.Node()); ok {
-			r.Replicas = append(r.Replicas, wire.Endpoint{Name: node.Name, Addr: node.Addr})
-			if node.ID == lead.Leader {
-				r.Leader = node.Name
-			}
-		}
-	}
-	return r
-}
+func (d sessionNode) Map() *cell.Map { return d.member.Map() }
+
+func (d sessionNode) Leads(bounds keyspace.Bounds) []multiraft.Lead { return d.plane.leads(bounds) }

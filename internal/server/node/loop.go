@@ -5,14 +5,17 @@ import (
 	"runtime"
 	"runtime/trace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
+	"github.com/cellstone/cellstone/internal/replication/rounds"
 	"github.com/cellstone/cellstone/internal/replication/transport"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -26,32 +29,39 @@ type loop struct {
 	ctx     context.Context
 	fail    func(error)
 	gate    *admission.Gate
+	poller  *poller.Poller
 	mesh    *transport.Mesh
 	changed func()
 	uptime  *uptime
+
+	reportSoon func() // To the cell controller.
 
 	wall     func() time.Time // The machine's wall clock. Use CellTime to date anything.
 	cellTime celltime.Published
 
 	events   chan func()
 	requests chan requestBatch
+	intake   intake
 	running  sync.WaitGroup // The loop and its background work.
 
 	iterations stats.Timer // How long each iteration took.
 
 	keepAlive *keepAlive
+	clients   atomic.Int64 // How many are connected, in any protocol.
 
 	cpuProbe *cpuProbe
 
 	host       *multiraft.Host
 	afterTurn  []func()
-	nextIntake time.Duration
+	wokeOthers bool          // This iteration has started work on another goroutine; see sleep.
 	idleSince  time.Duration // The end of the last turn.
 }
 
-func newLoop(ctx context.Context, fail func(error)) *loop {
+func newLoop(ctx context.Context, fail func(error), sockets *poller.Poller) *loop {
+	gate := admission.NewGate()
 	return &loop{
-		ctx: ctx, fail: fail, uptime: newUptime(), wall: time.Now, gate: admission.NewGate(),
+		ctx: ctx, fail: fail, uptime: newUptime(), wall: time.Now, gate: gate, poller: sockets,
+		intake: intake{pacer: rounds.NewPacer(gate)},
 		events: make(chan func(), 256), requests: make(chan requestBatch, 256),
 		keepAlive: newKeepAlive(),
 		cpuProbe:  newCPUProbe(),
@@ -88,51 +98,43 @@ func (l *loop) CellTime() (now time.Time, agreed bool) {
 func (l *loop) FollowCellTime(cellTime kv.Timestamp, sent time.Time) {
 	arrived := l.uptime.read()
 	sentAt := arrived - time.Since(sent)
-	select {
-	case l.events <- func() { l.host.FollowCellTime(cellTime, sentAt, arrived) }:
-	default: // The next report brings another.
-	}
+	l.offer(func() { l.host.FollowCellTime(cellTime, sentAt, arrived) }) // The next report brings another.
 }
 
 func (l *loop) run() {
-	timer := time.NewTimer(0)
-	for intake := l.requests; l.ctx.Err() == nil; {
-		var event func()
-		var requests requestBatch
-		select {
-		case <-l.ctx.Done():
-		case <-timer.C:
-		case event = <-l.events:
-		case requests = <-intake:
-		}
-		wake, now := l.turn(event, requests), l.uptime.read()
-		l.idleSince = now
+	defer context.AfterFunc(l.ctx, l.poller.Wake)()
+	for l.ctx.Err() == nil {
+		wake := l.turn()
+		l.idleSince = l.uptime.read()
 		suspended := time.Duration(l.uptime.suspended.Load()) // The keep-alive goes by Go's clock.
-		l.keepAlive.expect(max(wake, now)-suspended, l.host.PromisesFrames())
-		if intake = l.requests; now < l.nextIntake {
-			intake, wake = nil, min(wake, l.nextIntake)
-		}
-		timer.Reset(wake - now)
+		l.keepAlive.expect(max(wake, l.idleSince)-suspended, l.host.PromisesFrames())
+		l.sleep(wake)
 	}
 }
 
+<<<<<<< HEAD
 // turn takes what woke the loop, and all else that had arrived by then.
 func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
 	queued := len(l.requests) // First, or a request could be judged by a time from before it was sent.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// turn takes what woke the loop, and all else that had arrived by then.
+func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
+=======
+// turn takes all that has arrived, and returns when the next turn is due.
+func (l *loop) turn() (wake time.Duration) {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	began := l.readClocks()
 	defer func() { l.iterations.Note(l.uptime.read() - began.Mono) }()
 	defer trace.StartRegion(l.ctx, "iteration").End() // An execution trace then shows what a long one waited for.
 	l.gate.NoteIdle(began.Mono - l.idleSince)
 	l.host.Begin(began)
-	if event != nil {
-		event()
-	}
-	for range len(l.events) {
-		(<-l.events)()
-	}
+	l.host.SetClients(int(l.clients.Load()))
+	l.runEvents()
+	l.poller.ReadPeers()
 	for range len(l.cpuProbe.samples) {
 		l.host.NoteCPU(<-l.cpuProbe.samples)
 	}
+<<<<<<< HEAD
 	if began.Mono >= l.nextIntake {
 		taken := l.submit(requests)
 		for range queued {
@@ -140,37 +142,60 @@ func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
 		}
 		l.nextIntake = began.Mono + l.gate.Gather(taken)
 	}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if began.Mono >= l.nextIntake {
+		taken := l.submit(requests)
+		for range len(l.requests) {
+			taken += l.submit(<-l.requests)
+		}
+		l.nextIntake = began.Mono + l.gate.Gather(taken)
+	}
+=======
+	l.takeRequests(began)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	wake = l.host.End()
 	for _, f := range l.afterTurn {
 		f()
 	}
 	clear(l.afterTurn)
 	l.afterTurn = l.afterTurn[:0]
-	return wake
+	return l.planIntake(began.Mono, wake)
 }
 
-func (l *loop) submit(h requestBatch) int {
-	requests := h.take()
-	for i := range requests {
-		l.host.Submit(&requests[i])
+func (l *loop) runEvents() {
+	for range len(l.events) {
+		(<-l.events)()
 	}
-	l.cpuProbe.operations.Add(int64(len(requests)))
-	return len(requests)
 }
 
 // post has f run in a turn, unless the node stops first.
-func (l *loop) post(f func()) { put(l.ctx, l, l.events, f) }
+func (l *loop) post(f func()) {
+	put(l.ctx, l, l.events, f)
+	l.poller.Wake()
+}
 
-func put[T any](ctx context.Context, l *loop, queue chan<- T, v T) {
+// offer is post, but drops f if the queue is full.
+func (l *loop) offer(f func()) {
+	select {
+	case l.events <- f:
+		l.poller.Wake()
+	default:
+	}
+}
+
+func put[T any](ctx context.Context, l *loop, queue chan<- T, v T) (queued bool) {
 	select {
 	case queue <- v:
 	default:
 		select {
 		case queue <- v:
 		case <-ctx.Done():
+			return false
 		case <-l.ctx.Done():
+			return false
 		}
 	}
+	return true
 }
 
 // await waits for the answer to something that was put in a queue.
@@ -189,6 +214,7 @@ func await[T any](ctx context.Context, l *loop, answer <-chan T) (v T, err error
 func ask[T any](ctx context.Context, l *loop, f func(*multiraft.Host) T) (T, error) {
 	answer := make(chan T, 1)
 	put(ctx, l, l.events, func() { answer <- f(l.host) })
+	l.poller.Wake()
 	return await(ctx, l, answer)
 }
 
@@ -201,6 +227,7 @@ func (l *loop) Changed() { l.changed() }
 // Background implements host.Shell.
 func (l *loop) Background(work func() error, then func()) {
 	l.cpuProbe.operations.Add(1)
+	l.wokeOthers = true
 	l.running.Go(func() {
 		if err := work(); err != nil {
 			l.fail(err)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -120,14 +119,6 @@ func (c Config) TuneCollector() {
 	debug.SetMemoryLimit(int64(limit))
 	if !builtWith("-race", "true") { // That multiplies memory already.
 		debug.SetGCPercent(300)
-	}
-}
-
-// EnsureThreads gives a process on one core a second thread. With one, a compaction
-// or a collection keeps the host from its heartbeats for hundreds of milliseconds.
-func EnsureThreads() {
-	if runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
 	}
 }
 

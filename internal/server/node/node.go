@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/control/membership"
 	"github.com/cellstone/cellstone/internal/jobs/runner"
 	"github.com/cellstone/cellstone/internal/lab/fault"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/proc/exithelper"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/transport"
@@ -62,7 +63,24 @@ func Run(ctx context.Context, cfg Config) error {
 
 	cfg.Policy.InFleet = cfg.inFleet()
 	listeners := &listeners{cfg: cfg, bareDial: dial}
-	plane := newPlane(life, end, cfg, fs, listeners.dial)
+	closeDNS, err := listeners.openDNS()
+	if err != nil {
+		return err
+	}
+	defer closeDNS()
+	sockets, err := poller.New()
+	if err != nil {
+		return err
+	}
+	plane := newPlane(life, end, cfg, fs, listeners.dial, sockets)
+	var parts sync.WaitGroup
+	defer func() {
+		go func() { // A loop that waits for a failed disk must not keep Run from returning.
+			parts.Wait()
+			plane.running.Wait()
+			sockets.Close()
+		}()
+	}()
 	plane.wall = wall
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
@@ -78,7 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%w: %s holds data, but does not say whose; nothing was changed. Give the node an empty folder", ErrBadConfig, cfg.DataDir)
 	}
 
-	if plane.runner, err = openRunner(cfg, fs, plane.compactionRoom.Load); err != nil {
+	if plane.runner, err = listeners.openRunner(cfg, fs, plane.compactionRoom.Load); err != nil {
 		return classify(err)
 	}
 	defer plane.runner.Close()
@@ -103,8 +121,15 @@ func Run(ctx context.Context, cfg Config) error {
 	plane.expiry, plane.renewalIsOverdue = listeners.credentialManager.Expiry, listeners.credentialManager.RenewalIsOverdue
 	listeners.openRedis()
 
+<<<<<<< HEAD
 	var parts sync.WaitGroup
 	plane.fleet = newActorLoop(plane, member, listeners.credentialManager)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	var parts sync.WaitGroup
+	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
+=======
+	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	plane.fleet.auditLog = listeners.events
 	parts.Go(plane.fleet.run)
 	parts.Go(func() { end(serve(life, listener, listeners)) })

@@ -19,9 +19,17 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *rangeclient.Client
 	listener := adminserver.New(adminserver.Config{
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
+<<<<<<< HEAD
 		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member,
 		ShutOutCell: d.credentialManager.ShutOutCell,
 		Do:          func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member,
+		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
+=======
+		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member, PinImage: d.pinImage,
+		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		Transfer: func(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result {
 			return carrier.Transfer(ctx, cell, cmd, timeout)
 		},
@@ -42,9 +50,11 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	})
 	context.AfterFunc(ctx, listener.Close)
 	d.operator = listener
+	d.plane.fleet.admin.Store(new(listener.Self()))
 
 	mux.Handle(adminapi.PathPrefix, listener.Handler())
 	adminapi.Handle(mux, adminapi.MethodOutput.Serve(d.taskOutput), methodNudge.Serve(d.plane.fleet.nudged))
+	d.handleImages(mux)
 	d.events.Handle(mux)
 	d.credentialManager.Handle(mux)
 	d.handleWatchers(ctx, mux, listener.Self())
@@ -56,4 +66,20 @@ func (d *listeners) directoryAddrs() []string {
 		return []string{d.cfg.Advertise}
 	}
 	return d.cfg.Directory
+}
+
+// headroomTimeout outlasts a status that waits for a slow cell.
+const headroomTimeout = 15 * time.Second
+
+// headroom is actorhost.Config.Headroom.
+func (d *actorLoop) headroom(done func([]adminapi.Forecast)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(d.plane.ctx, headroomTimeout)
+		defer cancel()
+		var status adminapi.Status
+		if self := d.admin.Load(); self != nil {
+			status, _ = self.Status(ctx) // Without forecasts, the standing order says that it does not know the room.
+		}
+		later(d, done)(status.Headroom)
+	}()
 }

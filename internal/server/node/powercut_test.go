@@ -28,6 +28,7 @@ type powerCuts struct {
 	t          *testing.T
 	cfg        Config
 	image, dir string
+	check      func(cfg Config, synced, flushed uint64) error
 
 	// synced is the index of the log's last synced entry, and flushed is the last index that the store has flushed.
 	synced, flushed atomic.Uint64
@@ -58,18 +59,22 @@ func (d onlyNewTables) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	return d.FS.Create(name, category)
 }
 
-// The power is cut before each operation that changes the disk, while the log and the store live on recycled files.
-func TestAPowerCutLosesNothingFromRecycledFiles(t *testing.T) {
+func newPowerCuts(t *testing.T, check func(cfg Config, synced, flushed uint64) error) *powerCuts {
 	if _, err := exec.LookPath("mkfs.ext4"); err != nil || os.Getuid() != 0 || os.Getenv("CELLSTONE_SOAK") == "" {
 		t.Skip("it needs CELLSTONE_SOAK, root and mkfs.ext4")
 	}
-	c := &powerCuts{t: t, image: filepath.Join(t.TempDir(), "image"), dir: t.TempDir()}
+	c := &powerCuts{t: t, check: check, image: filepath.Join(t.TempDir(), "image"), dir: t.TempDir()}
 	c.cfg = Config{DataDir: c.dir, LogSize: 1 << 20, Memory: 256 << 20, Logger: slog.New(slog.DiscardHandler)}
 	// The journal is committed only by syncs, so the device does not change while it is copied.
 	c.shell("truncate -s 200M $0 && mkfs.ext4 -q -b 4096 -E lazy_itable_init=0 $0 && mount -o loop,commit=3600 $0 $1",
 		c.image, c.dir)
-	defer c.shell("umount $0", c.dir)
+	t.Cleanup(func() { c.shell("umount $0", c.dir) })
+	return c
+}
 
+// The power is cut before each operation that changes the disk, while the log and the store live on recycled files.
+func TestAPowerCutLosesNothingFromRecycledFiles(t *testing.T) {
+	c := newPowerCuts(t, checkAfterCut)
 	first := newReserve(t.Context(), c.cfg, vfs.Default, func() {})
 	if err := c.start(first); err != nil || first.Refill() != nil {
 		t.Fatal("the first start failed: ", err)
@@ -140,7 +145,7 @@ func (c *powerCuts) before(op errorfs.Op) error {
 		cfg := c.cfg
 		cfg.DataDir = c.image + ".mounted"
 		c.shell(commit+" && mkdir -p $1 && "+copyAtRest+" && mount -o loop $0.cut $1", c.image, cfg.DataDir, c.dir)
-		if err := checkAfterCut(cfg, synced, flushed); err != nil {
+		if err := c.check(cfg, synced, flushed); err != nil {
 			c.t.Errorf("cut %d, at %s: %v", c.cuts, op.Path, err)
 		}
 		c.shell("umount $0.mounted && rm $0.cut", c.image)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -105,9 +106,16 @@ func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
 			for j := range req.Command.Ops {
 				op := &req.Command.Ops[j]
 				key := store.Key{Table: req.Command.Table, Position: req.Position, Key: op.Key, Request: i}
-				if op.Kind.Properties().ReadsRow && !yield(key) {
+				if op.Kind == kv.Scan && !req.Agent {
+					key.Scan = op
+				}
+				if (key.Scan != nil || op.Kind.Properties().ReadsRow) && !yield(key) {
 					return
 				}
+			}
+			id := req.Command.ID
+			if !id.IsZero() && !yield(store.Key{Table: req.Command.Table, Position: req.Position, ID: id, Request: i}) {
+				return
 			}
 		}
 	})
@@ -188,7 +196,9 @@ func (p *prefetcher) shed() (full bool) {
 // startReader needs p.mu.
 func (p *prefetcher) startReader() {
 	p.readers++
+	p.loop.poller.AddPending(1)
 	p.loop.running.Go(func() {
+		defer p.loop.poller.AddPending(-1)
 		for p.readSome() {
 		}
 	})
@@ -207,6 +217,10 @@ func (p *prefetcher) readSome() bool {
 	misses, owners := p.queue.take(began, min(p.rowsInFetchTime(), maxFetchRows))
 	p.mu.Unlock()
 
+	if len(misses) > 0 && misses[0].IsScan() { // A page takes too long for a round to wait.
+		p.loop.poller.AddPending(-1)
+		defer p.loop.poller.AddPending(1)
+	}
 	if len(misses) > 0 {
 		p.fetch(misses)
 	}

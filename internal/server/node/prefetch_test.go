@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
@@ -79,7 +80,7 @@ type outcome struct {
 
 func newPrefetchRig(t *testing.T, disk *slowDisk) *prefetchRig {
 	ctx, cancel := context.WithCancel(t.Context())
-	p := &plane{loop: newLoop(ctx, func(err error) { t.Error(err) }), frames: clientconn.NewFrameMemory(0, 0)}
+	p := &plane{loop: newLoop(ctx, func(err error) { t.Error(err) }, new(poller.Poller)), frames: clientconn.NewFrameMemory(0, 0)}
 	p.replies.Limit = 1 << 30
 	p.prefetcher = newPrefetcher(p.loop, disk, 8<<20, maxReaders(1<<20), maxHandOffMemory)
 	r := &prefetchRig{sessionNode: sessionNode{plane: p}, stop: cancel}

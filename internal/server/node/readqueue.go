@@ -56,8 +56,9 @@ type readQueue struct {
 }
 
 type laneKey struct {
-	table keyspace.TableID
-	batch bool
+	table       keyspace.TableID
+	sharedTable string
+	batch       bool
 }
 
 type readLane struct {
@@ -84,7 +85,7 @@ func (r *pendingRead) allowed() time.Duration { return admission.AllowedWait(&r.
 func (q *readQueue) isEmpty() bool { return q.count == 0 && q.begun == nil }
 
 func (q *readQueue) push(now time.Time, request *replica.Request, misses []store.Miss) {
-	key := laneKey{request.Command.Table, request.Command.Batch}
+	key := laneKey{request.Command.Table, request.Command.SharedTable, request.Command.Batch}
 	lane := q.lanes[key]
 	if lane == nil {
 		lane = new(readLane)
@@ -113,7 +114,7 @@ func (q *readQueue) removeOldest(lane *readLane) *pendingRead {
 	return oldest
 }
 
-// take returns up to so many rows to read, and the requests that they are for. The caller must finish those.
+// take returns up to so many rows to read, or else one scan, and the requests that they are for. The caller must finish those.
 func (q *readQueue) take(now time.Time, rows int) (misses []store.Miss, owners []*pendingRead) {
 	for len(misses) < rows && !q.isEmpty() {
 		if q.begun == nil {
@@ -121,6 +122,9 @@ func (q *readQueue) take(now time.Time, rows int) (misses []store.Miss, owners [
 			continue
 		}
 		r := q.begun
+		if len(misses) > 0 && (misses[0].IsScan() || r.misses[0].IsScan()) {
+			break
+		}
 		n := min(rows-len(misses), len(r.misses))
 		misses = append(misses, r.misses[:n]...)
 		owners = append(owners, r)

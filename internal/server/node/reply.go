@@ -35,6 +35,7 @@ type boundedReply struct {
 	held     int64
 	largest  int       // The longest write so far.
 	extended time.Time // When the deadline was last set.
+	readBy   time.Time // The deadline of the request's body.
 
 	reading, writing alarm // The deadlines of an HTTP/2 stream.
 }

@@ -4,19 +4,19 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/internal/auth/auditlog"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/server/console"
+	"github.com/cellstone/cellstone/internal/server/gateway"
 	"github.com/cellstone/cellstone/internal/server/monitoring/health"
 	"github.com/cellstone/cellstone/internal/server/monitoring/metrics"
 )
 
-const gatewayPath = "/" + cellstonev1connect.StoreServiceName + "/"
-
 // needs maps each pattern of http.ServeMux that is not a declared admin method to what its callers must be granted.
 var needs = map[string]adminapi.Need{
-	gatewayPath:                                  adminapi.NeedKnown, // The session behind it asks about each table.
+	gateway.FeedPath:                             adminapi.NeedKnown,
+	gateway.InventoryPath:                        adminapi.NeedKnown,
+	gateway.StorePath:                            adminapi.NeedKnown, // The session behind these two asks about each table.
 	"/grpc.reflection.v1.ServerReflection/":      adminapi.NeedKnown,
 	"/grpc.reflection.v1alpha.ServerReflection/": adminapi.NeedKnown,
 
@@ -60,6 +60,9 @@ var rules = sync.OnceValues(func() (*http.ServeMux, map[string]adminapi.Rule) {
 // ruleFor returns the rule for a request, and whether any pattern names its path.
 func ruleFor(r *http.Request) (rule adminapi.Rule, named bool) {
 	finder, byPattern := rules()
+	if gateway.Serves(r.URL.Path) { // The guard gives such a request straight to the gateway.
+		return byPattern[gateway.StorePath], true
+	}
 	_, pattern := finder.Handler(r)
 	if rule, named = byPattern[pattern]; !named {
 		rule.Need = adminapi.NeedNode

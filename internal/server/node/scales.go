@@ -13,30 +13,50 @@ import (
 // restFactor keeps weighing to a twentieth of the time, waiting included.
 const restFactor = 19
 
+// A replica that applies nothing changes its size only by flushes and compactions, which soon die down. It is weighed
+// again after a quarter of the time for which it has been quiet, and at least this often.
+const maxWeightAge = 20 * time.Second
+
 // scales weigh the node's replicas in the background. A store that is busy can take
 // seconds over that, and a status report that waited would make the node look stuck.
 type scales struct {
-	wanted  chan []keyspace.Bounds
+	wanted  chan []weighedReplica
 	weights atomic.Pointer[map[keyspace.Bounds]weight]
 }
 
 type weight struct {
 	bytes    uint64
 	lopsided bool
+
+	applied   uint64
+	changedAt time.Time // When applied or bytes last differed from the time before.
+	weighedAt time.Time
+}
+
+func (w weight) isFresh(applied uint64, now time.Time) bool {
+	return applied == w.applied && now.Sub(w.weighedAt) < min(now.Sub(w.changedAt)/4, maxWeightAge)
+}
+
+type weighedReplica struct {
+	bounds  keyspace.Bounds
+	applied uint64
 }
 
 func newScales() *scales {
-	s := &scales{wanted: make(chan []keyspace.Bounds)}
+	s := &scales{wanted: make(chan []weighedReplica)}
 	s.weights.Store(&map[keyspace.Bounds]weight{})
 	return s
 }
 
+func (s *scales) sizeOf(bounds keyspace.Bounds) uint64 { return (*s.weights.Load())[bounds].bytes }
+
 // fill gives replicas their last known sizes, and asks for new ones.
 func (s *scales) fill(replicas []cell.ReplicaStatusReport) {
-	weights, all := *s.weights.Load(), make([]keyspace.Bounds, len(replicas))
+	weights, all := *s.weights.Load(), make([]weighedReplica, len(replicas))
 	for i := range replicas {
-		all[i] = replicas[i].Range.Bounds
-		replicas[i].Bytes, replicas[i].Lopsided = weights[all[i]].bytes, weights[all[i]].lopsided
+		all[i] = weighedReplica{replicas[i].Range.Bounds, replicas[i].Applied}
+		w := weights[all[i].bounds]
+		replicas[i].Bytes, replicas[i].Lopsided = w.bytes, replicas[i].Lopsided || w.lopsided
 	}
 	select {
 	case s.wanted <- all:
@@ -46,14 +66,14 @@ func (s *scales) fill(replicas []cell.ReplicaStatusReport) {
 
 func (s *scales) run(ctx context.Context, st *store.Store, splitSize uint64) error {
 	for {
-		var all []keyspace.Bounds
+		var all []weighedReplica
 		select {
 		case <-ctx.Done():
 			return nil
 		case all = <-s.wanted:
 		}
 		began := time.Now()
-		weights, err := weigh(st, all, splitSize)
+		weights, err := s.weigh(st, all, splitSize, began)
 		if err != nil {
 			return err
 		}
@@ -65,17 +85,25 @@ func (s *scales) run(ctx context.Context, st *store.Store, splitSize uint64) err
 	}
 }
 
-func weigh(st *store.Store, all []keyspace.Bounds, splitSize uint64) (_ map[keyspace.Bounds]weight, err error) {
-	weights := make(map[keyspace.Bounds]weight, len(all))
-	for _, bounds := range all {
-		var w weight
-		if w.bytes, err = st.Size(bounds); err == nil && w.bytes > splitSize {
-			w.lopsided, err = st.Lopsided(bounds)
+func (s *scales) weigh(st *store.Store, all []weighedReplica, splitSize uint64, now time.Time) (_ map[keyspace.Bounds]weight, err error) {
+	known, weights := *s.weights.Load(), make(map[keyspace.Bounds]weight, len(all))
+	for _, r := range all {
+		last := known[r.bounds]
+		if last.isFresh(r.applied, now) {
+			weights[r.bounds] = last
+			continue
+		}
+		w := weight{applied: r.applied, changedAt: now, weighedAt: now}
+		if w.bytes, err = st.Size(r.bounds); err == nil && w.bytes > splitSize {
+			w.lopsided, err = st.Lopsided(r.bounds)
 		}
 		if err != nil {
 			return nil, err
 		}
-		weights[bounds] = w
+		if w.applied == last.applied && w.bytes == last.bytes {
+			w.changedAt = last.changedAt
+		}
+		weights[r.bounds] = w
 	}
 	return weights, nil
 }

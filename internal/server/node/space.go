@@ -17,7 +17,6 @@ import (
 // The node divides its disk's free space by these lines, in terms of --min-free-space:
 //
 //	below 3/2   tasks may not start, and those that use much space are ended (see runner)
-//	below 5/4   Bloom filters are not written to the disk
 //	below 1     host.Low: clients' writes are refused, except deletes
 //	below 1/2   host.Exhausted: deletes are refused too
 //	below 1/8   compactions and snapshots are given up, and their files deleted
@@ -35,10 +34,6 @@ const logPool = "log"
 
 // taskFloor returns the free space that tasks must leave.
 func (c Config) taskFloor() uint64 { return uint64(c.MinFreeSpace) * 3 / 2 }
-
-// filterFileFloor returns the free space that Bloom filters must leave. They are kept for as long as their replicas, so
-// they must never be why a disk counts as low. This is above the line at which it stops counting as low.
-func (c Config) filterFileFloor() uint64 { return uint64(c.MinFreeSpace) * 5 / 4 }
 
 // storeFloor returns the free space that compactions and snapshots must leave, for the log and for flushes.
 func (c Config) storeFloor() uint64 { return uint64(c.MinFreeSpace) / 8 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -48,7 +49,7 @@ func gaugedPlane(t *testing.T) (*plane, *gaugedDisk) {
 		DataDir: "data", LogSize: 1 << 20, Memory: 256 << 20, MinFreeSpace: 512 << 20, NoDiskReserve: true,
 		Logger: slog.New(slog.DiscardHandler),
 	}
-	return newPlane(t.Context(), func(err error) { t.Error(err) }, cfg, disk, nil), disk
+	return newPlane(t.Context(), func(err error) { t.Error(err) }, cfg, disk, nil, new(poller.Poller)), disk
 }
 
 // gaugedStore opens the store as a node does, and flushes two versions of a replica.

@@ -18,13 +18,14 @@ import (
 )
 
 // openRunner gives tasks the disk space and the memory that the store does not need.
-func openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint64) (*runner.Runner, error) {
+func (d *listeners) openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint64) (*runner.Runner, error) {
 	key := filepath.Join(cfg.Access.Authority, ca.KeyFile)
 	if _, err := os.Stat(key); err == nil && cfg.Access.Authority != "" {
 		cfg.Tasks.Secrets = append(slices.Clip(cfg.Tasks.Secrets), key)
 	}
 	return runner.Open(runner.Config{
 		Settings: cfg.Tasks, Dir: cfg.DataDir, Node: cfg.Name, Addr: cfg.Advertise, Logger: cfg.Logger,
+		Secret: d.secret, Peers: d.imagePeers(),
 		NodeMemory:    job.Bytes(cfg.Memory),
 		DiskAllowance: job.Bytes(cfg.MinFreeSpace / 8),
 		Room: func() error {

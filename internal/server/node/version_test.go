@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/node"
@@ -27,7 +28,13 @@ func TestAHelloFromANodeOfAnotherVersionIsRejected(t *testing.T) {
 		{Purpose: wire.ForAgent, RelayTo: n.addr},
 		{Purpose: wire.ForAgent, RelayTo: n.addr, Tunnel: true},
 	} {
+<<<<<<< HEAD
 		for _, version := range []int{releasedVersion, wire.NodeVersion - 1, wire.NodeVersion + 1} {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		for _, version := range []int{releasedVersion, wire.NodeVersion + 1} {
+=======
+		for _, version := range []int{releasedVersion, int(release.Newest) + 1} {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			hello.Version, hello.Token = version, nodeSecret
 			if code := n.knock(t, opening(hello)); code != wire.RejectVersion {
 				t.Errorf("%+v got %q", hello, code)

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 
+	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/ca"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
@@ -226,6 +227,32 @@ var samples = map[protoreflect.Name]struct {
 	"Add":    {`{"key": "other", "by": 1}`, true},
 	"Delete": {`{"key": "other"}`, true},
 	"Txn":    {`{"ops": [{"get": {"key": "other"}}, {"delete": {"key": "other"}}]}`, true},
+
+	// These are of the inventory default, and ID stands for a new cart's.
+	"NewCartId": {`{}`, false},
+	"GetCart":   {`{"id": "ID"}`, false},
+	"GetStock":  {`{"item": "mug"}`, false},
+	"Hold":      {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
+	"Place":     {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
+	"Cancel":    {`{"id": "ID"}`, true},
+	"AddStock":  {`{"item": "mug", "by": 1}`, true},
+
+	"Changes": {`{"inventory": "default"}`, false},
+}
+
+func (c *secureCell) stockedInventory(t *testing.T) *client.Inventory {
+	eventually(t, func(ctx context.Context) error {
+		return c.at("a").CreateInventory(ctx, adminapi.InventorySpec{Name: "default", Feed: 60_000})
+	})
+	admin, err := client.New(client.Config{Addrs: []string{c.nodes["a"].addr}, Token: c.admin})
+	must(t, err)
+	t.Cleanup(func() { admin.Close() })
+	inventory := admin.Inventory("default")
+	eventually(t, func(ctx context.Context) error {
+		_, err := inventory.AddStock(ctx, "mug", 10)
+		return err
+	})
+	return inventory
 }
 
 func publicMethods() (methods []protoreflect.MethodDescriptor) {
@@ -251,17 +278,20 @@ func walkMethods(t *testing.T, c *secureCell, callers map[string]caller) {
 	if len(methods) != len(samples) {
 		t.Fatalf("the API has %d methods, and there are samples of %d", len(methods), len(samples))
 	}
+	inventory := c.stockedInventory(t)
 	for _, method := range methods {
 		path, sample := fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), samples[method.Name()]
-		request := dynamicpb.NewMessage(method.Input())
-		must(t, protojson.Unmarshal([]byte(sample.json), request))
 		for name, who := range callers {
+			cart, err := inventory.NewCartID(deadline(t))
+			must(t, err)
+			body, request := strings.Replace(sample.json, "ID", cart, 1), dynamicpb.NewMessage(method.Input())
+			must(t, protojson.Unmarshal([]byte(body), request))
 			inGRPC := settled(t, map[codes.Code]string{codes.OK: "", codes.Unauthenticated: wire.RejectToken, codes.PermissionDenied: wire.RejectForbidden}, func() codes.Code {
 				ctx := metadata.AppendToOutgoingContext(deadline(t), "authorization", "Bearer "+who.token)
 				return status.Code(conn.Invoke(ctx, path, request, dynamicpb.NewMessage(method.Output())))
 			})
 			inJSON := settled(t, verdicts, func() int {
-				req, _ := http.NewRequest(http.MethodPost, "https://"+c.nodes["c"].addr+path, strings.NewReader(sample.json))
+				req, _ := http.NewRequest(http.MethodPost, "https://"+c.nodes["c"].addr+path, strings.NewReader(body))
 				return ask(t, adminapi.HTTPFor(c.admin), req, who.token)
 			})
 			if want := who.verdictOnKeys(sample.writes); inGRPC != want || inJSON != want {
@@ -285,7 +315,7 @@ func settled[Code comparable](t *testing.T, verdicts map[Code]string, call func(
 
 // hello returns the code with which a node declines, or "" and the connection.
 func hello(t *testing.T, dial wire.DialFunc, addr string, h wire.Hello) (string, net.Conn) {
-	h.Version = h.Purpose.Version()
+	h.Version = versionFor(h.Purpose)
 	conn, err := dial(deadline(t), addr)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })

@@ -81,6 +81,9 @@ func (k *call) isOnOneTag() bool {
 
 // start calls done once every unit has ended. It must not block.
 func (k *call) start(done func()) {
+	if calls := k.conn.listener.cfg.Calls; calls != nil {
+		calls.BeginCall()
+	}
 	k.done = done
 	k.left.Store(int32(len(k.units)))
 	k.conn.listener.lanes.enter(k.units)
@@ -152,6 +155,9 @@ func (u *unit) end(err error) {
 		}
 		if err := k.err(); err != nil {
 			k.conn.listener.noteFailure(k.writes(), err)
+		}
+		if calls := k.conn.listener.cfg.Calls; calls != nil {
+			calls.EndCall()
 		}
 		k.done()
 	}

@@ -60,6 +60,14 @@ var commands = map[string]command{
 	"EXPIRETIME":  {min: 1, max: 1, needs: reading, plan: look(probe, showExpiry("EXAT"))},
 	"PEXPIRETIME": {min: 1, max: 1, needs: reading, plan: look(probe, showExpiry("PXAT"))},
 
+	"CELLSTONE.NEWCART":  inventoryCommand(0, 0, reading, newCart),
+	"CELLSTONE.HOLD":     inventoryCommand(4, many, writing, holdCart),
+	"CELLSTONE.PLACE":    inventoryCommand(2, many, writing, placeCart),
+	"CELLSTONE.CANCEL":   inventoryCommand(1, 1, writing, cancelCart),
+	"CELLSTONE.CART":     inventoryCommand(1, 1, reading, showCart),
+	"CELLSTONE.STOCK":    inventoryCommand(1, 1, reading, showStock),
+	"CELLSTONE.ADDSTOCK": inventoryCommand(3, 3, writing, addStock),
+
 	"MULTI":   {act: (*conn).multi},
 	"EXEC":    {act: (*conn).exec},
 	"DISCARD": {act: (*conn).discard},

@@ -74,12 +74,20 @@ func as(outcome, err error) error {
 // go-redis sends them all again, though the others may have taken effect.
 func failure(err error, writes bool) resp.Reply {
 	switch reason := reasonOf(err); {
-	case reason.Outcome == client.ErrUnknown && writes:
-		return resp.Errorf("UNKNOWN %s (%s); the command may take effect, once, even later", reason.Message, reason.Code)
+	case reason.Outcome == client.ErrUnknown: // Part of the command may have run.
 	case reason.Code == kv.NotANumber.String():
 		return errNotInteger
 	case reason.Code == kv.Overflow.String():
 		return errOverflow
+	}
+	return wordOutcome(reasonOf(err), writes)
+}
+
+// wordOutcome is failure for a command that Redis does not have, and so has no words for.
+func wordOutcome(reason *client.Error, writes bool) resp.Reply {
+	switch {
+	case reason.Outcome == client.ErrUnknown && writes:
+		return resp.Errorf("UNKNOWN %s (%s); the command may take effect, once, even later", reason.Message, reason.Code)
 	case reason.Outcome == client.ErrInvalid:
 		return resp.Errorf("ERR %s (%s); nothing was changed", reason.Message, reason.Code)
 	default:

@@ -56,6 +56,12 @@ type Config struct {
 	// Traffic counts the commands that fail. Nil for no count.
 	Traffic *stats.Meter
 
+	// Calls is told of each command that goes to the store. It may be nil.
+	Calls interface {
+		BeginCall()
+		EndCall()
+	}
+
 	// Now returns the cell time, which expiries are compared with. Nil for the machine's clock.
 	Now func() time.Time
 

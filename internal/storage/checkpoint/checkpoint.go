@@ -18,7 +18,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+<<<<<<< HEAD
 	"github.com/cellstone/cellstone/internal/storage/durable"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	"github.com/cellstone/cellstone/internal/model/kv"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -131,6 +136,9 @@ func (f Folder) write(path string, c cell.Checkpoint, rows iter.Seq2[eval.Change
 	defer func() { err = errors.Join(err, table.Close()) }() // That syncs the file.
 
 	for row, err := range rows {
+		if err == nil && kv.IsFeedKey(row.Position, row.Key) {
+			continue
+		}
 		if err == nil {
 			err = table.Set(rowKey(row), rowValue(row))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
 
 // A Step is what a backup or a restore asks of the range that holds the start of
@@ -22,6 +23,9 @@ type Step struct {
 	At      kv.Timestamp `json:",omitempty"`
 	AtLeast kv.Timestamp `json:",omitempty"` // Mark and Load first raise the range's clock to this.
 	Key     []byte       `json:",omitempty"` // Read and Look start at this key of the first position.
+
+	// SharedTables, in order, are the only tables whose rows count for Look. They are set if the range is of a group.
+	SharedTables []string `json:",omitempty"`
 
 	// Now is the time on the machine that takes the backup. See leadSeenByBoth.
 	Now kv.Timestamp `json:",omitempty"`
@@ -117,7 +121,7 @@ func ParseBackedUp(b []byte) (rows []Keyed, _ error) {
 	r := codec.NewReader(b)
 	for r.More() {
 		row := Keyed{Key: r.Bytes(), Row: Row{Version: kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()}}
-		if len(row.Key) == 0 || len(row.Key) > kv.MaxKeySize || len(row.Value) > kv.MaxValueSize || row.Expires < 0 {
+		if len(row.Key) == 0 || len(row.Key) > kv.MaxStoredKeySize || len(row.Value) > kv.MaxValueSize || row.Expires < 0 {
 			return nil, codec.ErrMalformed
 		}
 		row.Position = keyspace.PositionOf(row.Key)
@@ -142,7 +146,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	case e.bounds.Table >= fleet.FirstCopy && meta.Span.Role.Mode != Home:
 		report.Verdict = NotHome
 	case s.Verb == Look:
-		report.HasRows, report.Next, err = e.hasRows(bounds, s.Key)
+		report.HasRows, report.Next, err = e.hasRows(bounds, s)
 	case s.Verb == Mark && s.At > 0:
 		report.Verdict = e.mark(s)
 	case s.Verb == Await:
@@ -169,30 +173,49 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	return report, out, err
 }
 
-// hasRows looks for a row from key start of the first position. Among many deleted keys, it says where to go on instead.
-func (e *Evaluator) hasRows(bounds keyspace.Bounds, start []byte) (found bool, next *Place, _ error) {
-	for _, c := range e.view.changes {
-		if !c.Deleted && bounds.Contains(bounds.Table, c.Position) {
+// hasRows looks for a row that counts for a step. Among many deleted keys or other tables' rows,
+// it says where to go on instead.
+func (e *Evaluator) hasRows(bounds keyspace.Bounds, s Step) (found bool, next *Place, _ error) {
+	for c := range e.view.changes.all() {
+		if !c.Deleted && bounds.Contains(bounds.Table, c.Position) && s.counts(c.Position, c.Key) {
 			return true, nil, nil
 		}
 	}
-	for row, err := range e.view.reader.Within(bounds, start) {
-		if row.Gap {
+	passed := 0
+	for row, err := range e.view.reader.Within(bounds, s.Key) {
+		if row.Gap || err == nil && passed >= pageSize {
 			return false, &Place{Position: row.Position, Key: row.Key}, nil
 		}
-		if c, changed := e.view.changes[string(row.Key)]; err != nil || !changed || !c.Deleted {
+		if err == nil && !s.counts(row.Position, row.Key) {
+			passed += len(row.Key) + len(row.Value)
+		} else if c := e.view.change(row.Position, row.Key); err != nil || c == nil || !c.Deleted {
 			return true, nil, err
 		}
 	}
 	return false, nil, nil
 }
 
+<<<<<<< HEAD
 // load takes rows until it comes to one that is out of bounds or fenced off, or the batch is full. They get new versions,
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// load takes rows until it comes to one that is out of bounds, or the batch is full. They get new versions,
+=======
+func (s Step) counts(p keyspace.Position, key []byte) bool {
+	table, _, _ := sharedtable.ParseKey(key)
+	_, listed := slices.BinarySearch(s.SharedTables, string(table))
+	return !kv.IsFeedKey(p, key) && (listed || len(s.SharedTables) == 0)
+}
+
+// load takes rows until it comes to one that is out of bounds, or the batch is full. They get new versions,
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 // because a stream copies by version. None is replaced, so a repeat undoes nothing.
 func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *Report) error {
 	if e.writeRefusal(new(kv.Command)).Code != kv.OK {
 		report.Verdict = Lagging
 		return nil
+	}
+	if err := e.prepareFeed(); err != nil {
+		return err
 	}
 	meta := &e.batch.Meta
 	e.observe(s.AtLeast)
@@ -256,14 +279,14 @@ func (e *Evaluator) findLoaded(rows []Keyed, bounds keyspace.Bounds, report *Rep
 
 // gather returns a page of the rows that come before limit, which may be nil, and
 // the limit of that page.
-func gather(rows iter.Seq2[Keyed, error], limit *Keyed) (page []Keyed, _ *Keyed, _ error) {
+func gather(rows iter.Seq2[Keyed, error], limit *Keyed, room int) (page []Keyed, _ *Keyed, _ error) {
 	const overhead = 64
 	size := 0
 	for row, err := range rows {
 		if err != nil || limit != nil && row.Compare(*limit) >= 0 {
 			return page, limit, err
 		}
-		if row.Gap || size >= pageSize {
+		if row.Gap || size >= room {
 			return page, &row, nil
 		}
 		page, size = append(page, row), size+len(row.Key)+len(row.Value)+overhead

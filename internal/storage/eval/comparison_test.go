@@ -52,8 +52,10 @@ func TestNoCopyIsMadeFromAHomeThatMayBeBehindItsStandby(t *testing.T) {
 			r.compare(*standby)
 		}
 		r.compare(eval.Pull{Follower: incomingCopy})
-		if answer, values := r.pull(eval.Pull{Follower: incomingCopy, Close: true, Page: &wholeCopy}); answer.Ready || len(values) > 0 {
-			t.Errorf("with a standby that is %s, it sent %q", name, values)
+		for _, page := range []*eval.PageRequest{nil, {}} {
+			if answer, values := r.pull(eval.Pull{Follower: incomingCopy, Close: true, Page: page}); answer.Ready || len(values) > 0 {
+				t.Errorf("with a standby that is %s, it sent %q", name, values)
+			}
 		}
 	}
 }

@@ -96,11 +96,11 @@ func (e *Evaluator) read(s Step, bounds keyspace.Bounds, report *Report) (rows [
 		return nil, nil
 	}
 	// A row that is replaced between these two reads is in both, and never in neither.
-	current, next, err := gather(e.view.reader.Within(bounds, s.Key), nil)
+	current, next, err := gather(e.view.reader.Within(bounds, s.Key), nil, pageSize)
 	if err != nil {
 		return nil, err
 	}
-	kept, next, err := gather(e.view.reader.Kept(bounds, s.Key), next)
+	kept, next, err := gather(e.view.reader.Kept(bounds, s.Key), next, pageSize)
 	for _, row := range union(current, kept, next) {
 		if row.Version <= s.At && !row.expiredAt(meta.Time) {
 			row.Expires = shiftExpiry(row.Expires, -e.leadSeenByBoth(s.Now))

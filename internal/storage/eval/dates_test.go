@@ -100,10 +100,14 @@ func TestAStandbyGetsTrueExpiriesWhicheverWayItsHomesClocksWereWrong(t *testing.
 		if !wasAhead {
 			r.now.Wall = r.now.Wall.Add(-day)
 		}
-		pull := eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, Limit: 1 << 20, Page: &wholeCopy, Now: trueTime}
-		_, deflated := control[eval.Pulled](r, eval.Control{Pull: &pull})
-		entries, err := eval.Inflate(deflated)
-		r.must(err)
+		var entries []byte
+		for _, page := range []*eval.PageRequest{nil, {}} {
+			pull := eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, Limit: 1 << 20, Page: page, Now: trueTime}
+			_, deflated := control[eval.Pulled](r, eval.Control{Pull: &pull})
+			inflated, err := eval.Inflate(deflated)
+			r.must(err)
+			entries = append(entries, inflated...)
+		}
 		copies := 0
 		for reader := codec.NewReader(entries); reader.More(); {
 			var effects eval.Effects

@@ -176,24 +176,41 @@ func (e *Effects) appendChanges(b []byte, changes []Change) []byte {
 const smallestItem = 8
 
 // Parse decodes b into e, reusing e's lists. Keys and values alias b.
-func (e *Effects) Parse(b []byte) error {
+func (e *Effects) Parse(b []byte) error { return e.ParseWithOffsets(b, func(int) {}) }
+
+// ParseWithOffsets is Parse, and tells found where in b each of the Changes begins, and then each of the Retries.
+func (e *Effects) ParseWithOffsets(b []byte, found func(offset int)) error {
 	r := codec.NewReader(b)
 	e.Meta = ReadMeta(r)
 	flags := r.UintUpTo(effectsFlags)
 	e.ClearSlot, e.Ship, e.Trim = flags&effectsClearSlot != 0, flags&effectsShip != 0, flags&effectsTrim != 0
-	e.Changes, e.Retries = e.readChanges(r, e.Changes[:0]), e.Retries[:0]
+	e.Changes, e.Retries = e.Changes[:0], e.Retries[:0]
 	for range r.Count(smallestItem) {
+<<<<<<< HEAD
 		retry := ReadRetry(r)
 		retry.Lasting = flags&effectsHaveLasting != 0 && !retry.ID.Dated() && r.Bool()
 		e.Retries = append(e.Retries, retry)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		e.Retries = append(e.Retries, ReadRetry(r))
+=======
+		found(len(b) - r.Len())
+		e.Changes = append(e.Changes, ReadChange(r, e.Meta.Clock))
+	}
+	for range r.Count(smallestItem) {
+		found(len(b) - r.Len())
+		e.Retries = append(e.Retries, ReadRetry(r))
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	e.ClearOwnIDSlot = flags&effectsClearOwnIDSlot != 0
 	if e.DropKept, e.Kept = flags&effectsDropKept != 0, nil; flags&effectsHaveKept != 0 {
-		e.Kept = e.readChanges(r, nil)
+		for range r.Count(smallestItem) {
+			e.Kept = append(e.Kept, ReadChange(r, e.Meta.Clock))
+		}
 	}
 	return r.Finish()
 }
 
+<<<<<<< HEAD
 func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
 	for range r.Count(smallestItem) {
 		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
@@ -206,6 +223,31 @@ func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
 				Carried: flags&changeCarried != 0,
 			},
 		})
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
+	for range r.Count(smallestItem) {
+		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
+		changes = append(changes, Change{
+			Position: p, Key: key,
+			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
+			Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
+			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
+		})
+=======
+// ReadChange decodes a change of the entry that has some Meta.Clock. It aliases the input.
+func ReadChange(r *codec.Reader, clock kv.Timestamp) Change {
+	p, key := ReadChangedKey(r)
+	flags := r.UintUpTo(changeFlags)
+	return Change{
+		Position: p, Key: key,
+		Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
+		Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
+		Row: Row{Version: clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
-	return changes
+}
+
+// ReadChangedKey decodes only the start of a change.
+func ReadChangedKey(r *codec.Reader) (keyspace.Position, []byte) {
+	return keyspace.Position(r.Word()), r.Bytes()
 }

@@ -23,6 +23,9 @@ type Apply struct {
 	// Join gives the number Joined to a range that has had no shipment yet.
 	Join bool `json:",omitempty"`
 
+	// Seals says that the shipments end a backfill. A range that lacks any of its pages has lost data, and takes nothing.
+	Seals bool `json:",omitempty"`
+
 	// Needed says that a failover may be waiting for the shipments, so the range must take them even if it is Refusing.
 	Needed bool `json:",omitempty"`
 }
@@ -41,15 +44,26 @@ type Applied struct {
 
 	Number     uint64       `json:",omitempty"` // Of the last shipment that it has applied.
 	Through    kv.Timestamp `json:",omitempty"` // That shipment's time.
-	Incomplete bool         `json:",omitempty"` // See Span.
+	Incomplete bool         `json:",omitempty"` // See Span, and Apply.Seals.
 
 	Crowded bool `json:",omitempty"`
+}
+
+// Streamed reports whether a stream keeps pulling the range, or auditing it.
+func (e *Evaluator) Streamed() bool {
+	_, followed := e.Leased()
+	return followed || e.Following()
 }
 
 // AppendShipment appends effects that are at a time in the home's log. Numbers
 // rise along a stream, and are how a range skips what it has applied before.
 func AppendShipment(b []byte, number uint64, at kv.Timestamp, effects *Effects) []byte {
-	return codec.AppendBytes(codec.AppendInt(codec.AppendUint(b, number), at), AppendEffects(nil, effects))
+	return AppendEncodedShipment(b, number, at, AppendEffects(nil, effects))
+}
+
+// AppendEncodedShipment is AppendShipment for effects that are encoded already.
+func AppendEncodedShipment(b []byte, number uint64, at kv.Timestamp, effects []byte) []byte {
+	return codec.AppendBytes(codec.AppendInt(codec.AppendUint(b, number), at), effects)
 }
 
 // Shipped says that every range of a follower within some bounds has applied a shipment, or a later one.
@@ -79,7 +93,8 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 	}
 	span := &e.batch.Meta.Span
 	answer := Applied{Bounds: e.bounds, Role: span.Role, Crowded: e.crowded}
-	answer.Done = span.Role.Follows(a.Epoch, a.Stream) && !span.Incomplete && span.Applied >= a.After &&
+	answer.Incomplete = span.Incomplete || a.Seals && !span.Backfill.Within(e.bounds).Done
+	answer.Done = span.Role.Follows(a.Epoch, a.Stream) && !answer.Incomplete && span.Applied >= a.After &&
 		a.Bounds.First <= e.bounds.First && e.bounds.Last <= a.Bounds.Last
 	if answer.Done && a.Join && span.Applied == 0 {
 		span.Applied = Joined
@@ -101,14 +116,20 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 			break
 		}
 		e.take(&s.effects)
+<<<<<<< HEAD
 		e.boundSharedValues()
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+		for j := range s.effects.Changes {
+			e.streamedKeys.note(s.effects.Changes[j].Key)
+		}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		span.Applied = s.number
 		span.Through = max(span.Through, s.at)
 		e.stamp = true
 	}
 	answer.Number = span.Applied
 	answer.Through = span.Through
-	answer.Incomplete = span.Incomplete
 	return answer, nil
 }
 

@@ -21,6 +21,9 @@ import (
 // binaryHeader is the first byte of an encoded Pull or Pulled. No JSON begins with it.
 const binaryHeader = 0x01
 
+// binaryApplyHeader is that of an Apply or an Applied.
+const binaryApplyHeader = 0x02
+
 // commonFields points to the fields of a Pull or a Pulled that are binary.
 type commonFields struct {
 	bounds    *keyspace.Bounds
@@ -55,9 +58,7 @@ func (p *Pulled) common() commonFields {
 // moveTo appends the fields to b, and sets them to zero. A word of bits holds the flags, and says which times are not
 // zero. Each of those is given as its difference from the one before.
 func (c commonFields) moveTo(b []byte) []byte {
-	b = codec.AppendUint(b, c.bounds.Table)
-	b = codec.AppendWord(b, c.bounds.First)
-	b = codec.AppendWord(b, c.bounds.Last)
+	b = appendBounds(b, *c.bounds)
 	*c.bounds = keyspace.Bounds{}
 
 	var bits uint64
@@ -90,9 +91,7 @@ func (c commonFields) moveTo(b []byte) []byte {
 }
 
 func (c commonFields) read(r *codec.Reader) {
-	c.bounds.Table = keyspace.TableID(r.UintUpTo(math.MaxUint32))
-	c.bounds.First = keyspace.Position(r.Word())
-	c.bounds.Last = keyspace.Position(r.Word())
+	*c.bounds = readBounds(r)
 
 	bits := r.UintUpTo(1<<(len(c.flags)+len(c.times)) - 1)
 	for i, flag := range c.flags {
@@ -165,6 +164,11 @@ func encodeHeader(header any) []byte {
 		if h.Pull != nil {
 			return encodePull(*h.Pull)
 		}
+		if h.Apply != nil {
+			return encodeApply(h.Apply)
+		}
+	case Applied:
+		return encodeApplied(&h)
 	case Pulled:
 		return encodePulled(h)
 	}
@@ -173,17 +177,95 @@ func encodeHeader(header any) []byte {
 }
 
 func decodeHeader(b []byte, header any) error {
-	if len(b) == 0 || b[0] != binaryHeader {
+	if len(b) == 0 || b[0] != binaryHeader && b[0] != binaryApplyHeader {
 		return json.Unmarshal(b, header)
 	}
 	r := codec.NewReader(b[1:])
 	switch h := header.(type) {
 	case *Control:
+		if b[0] == binaryApplyHeader {
+			h.Apply = new(Apply)
+			return decodeApply(r, h.Apply)
+		}
 		h.Pull = new(Pull)
 		return decodePull(r, h.Pull)
 	case *Pulled:
-		*h = Pulled{}
-		return decodePulled(r, h)
+		if *h = (Pulled{}); b[0] == binaryHeader {
+			return decodePulled(r, h)
+		}
+	case *Applied:
+		if b[0] == binaryApplyHeader {
+			return decodeApplied(r, h)
+		}
 	}
 	return codec.ErrMalformed
+}
+
+// MarshalJSON gives a cursor's stored form. Its place is not text, so it could not be a JSON string of its own.
+func (c Cursor) MarshalJSON() ([]byte, error) { return json.Marshal(appendCursor(nil, c)) }
+
+// UnmarshalJSON undoes MarshalJSON.
+func (c *Cursor) UnmarshalJSON(text []byte) error {
+	var stored []byte
+	if err := json.Unmarshal(text, &stored); err != nil {
+		return err
+	}
+	r := codec.NewReader(stored)
+	*c = readCursor(r)
+	return r.Finish()
+}
+
+// Each segment sends an Apply to every range that it writes to, so those are binary too.
+
+func encodeApply(a *Apply) []byte {
+	b := appendBounds([]byte{binaryApplyHeader}, a.Bounds)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.Epoch), a.Stream), a.After)
+	return appendFlags(b, a.Join, a.Seals, a.Needed)
+}
+
+func decodeApply(r *codec.Reader, a *Apply) error {
+	a.Bounds, a.Epoch, a.Stream, a.After = readBounds(r), fleet.Epoch(r.Uint()), fleet.StreamID(r.UintUpTo(math.MaxUint32)), r.Uint()
+	readFlags(r, &a.Join, &a.Seals, &a.Needed)
+	return r.Finish()
+}
+
+func encodeApplied(a *Applied) []byte {
+	b := appendBounds([]byte{binaryApplyHeader}, a.Bounds)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.Role.Epoch), a.Role.Revision), a.Role.Mode)
+	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, a.Role.Source), a.Role.LagLimit), a.Role.LossEpoch)
+	return appendFlags(codec.AppendInt(codec.AppendUint(b, a.Number), a.Through), a.Done, a.Incomplete, a.Crowded, a.Role.WaitRemote)
+}
+
+func decodeApplied(r *codec.Reader, a *Applied) error {
+	a.Bounds = readBounds(r)
+	a.Role = Role{
+		Epoch: fleet.Epoch(r.Uint()), Revision: fleet.Revision(r.Uint()), Mode: Mode(r.UintUpTo(math.MaxUint8)),
+		Source: fleet.StreamID(r.UintUpTo(math.MaxUint32)), LagLimit: time.Duration(r.Int()), LossEpoch: fleet.Epoch(r.Uint()),
+	}
+	a.Number, a.Through = r.Uint(), kv.Timestamp(r.Int())
+	readFlags(r, &a.Done, &a.Incomplete, &a.Crowded, &a.Role.WaitRemote)
+	return r.Finish()
+}
+
+func appendBounds(b []byte, bounds keyspace.Bounds) []byte {
+	return codec.AppendWord(codec.AppendWord(codec.AppendUint(b, bounds.Table), bounds.First), bounds.Last)
+}
+
+func readBounds(r *codec.Reader) keyspace.Bounds {
+	return keyspace.Bounds{Table: keyspace.TableID(r.UintUpTo(math.MaxUint32)), First: keyspace.Position(r.Word()), Last: keyspace.Position(r.Word())}
+}
+
+func appendFlags(b []byte, flags ...bool) []byte {
+	var bits uint64
+	for i, flag := range flags {
+		bits |= codec.Flag(flag, 1<<i)
+	}
+	return codec.AppendUint(b, bits)
+}
+
+func readFlags(r *codec.Reader, flags ...*bool) {
+	bits := r.UintUpTo(1<<len(flags) - 1)
+	for i, flag := range flags {
+		*flag = bits&(1<<i) != 0
+	}
 }

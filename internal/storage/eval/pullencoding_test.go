@@ -21,6 +21,11 @@ func fill(v reflect.Value, dice *rand.Rand) {
 				fill(v.Field(i), dice)
 			}
 		}
+		if c, ok := v.Addr().Interface().(*Cursor); ok && c.Done {
+			*c = Cursor{Done: true}
+		}
+	case kind == reflect.String:
+		v.SetString("\xff is not text")
 	case kind == reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		fill(v.Elem(), dice)
@@ -33,6 +38,23 @@ func fill(v reflect.Value, dice *rand.Rand) {
 		v.SetInt(int64(dice.Uint64()))
 	case v.CanUint():
 		v.SetUint(dice.Uint64())
+	}
+}
+
+func TestEveryFieldOfAnApplyAndItsAnswerArrives(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var apply Apply
+		var answer, gotAnswer Applied
+		fill(reflect.ValueOf(&apply).Elem(), dice)
+		fill(reflect.ValueOf(&answer).Elem(), dice)
+		var got Control
+		if _, err := parseControl(appendControl(Control{Apply: &apply}, nil), &got); err != nil || *got.Apply != apply {
+			t.Fatalf("%+v arrived as %+v, %v", apply, got.Apply, err)
+		}
+		if _, err := ParseAnswer(Answer(answer, nil), &gotAnswer); err != nil || gotAnswer != answer {
+			t.Fatalf("%+v arrived as %+v, %v", answer, gotAnswer, err)
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (r *rig) run(commands ...kv.Command) (results []kv.Result, effects *eval.Ef
 	r.leader.Begin(r.now)
 	for _, cmd := range commands {
 		if cmd.Table = table; !cmd.IsInternal() {
-			r.must(cmd.Validate())
+			r.must(cmd.ValidateStored())
 		}
 		result, err := r.leader.Run(&cmd, cmd.Position(), r.full)
 		r.must(err)

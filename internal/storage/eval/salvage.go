@@ -206,7 +206,7 @@ func (e *Evaluator) lastingDeletes(writes []fleet.DroppedWrite) (deletes []fleet
 
 // add lists a change that a client made, unless it is in an entry from before a split, and belongs to the other side.
 func (s *Salvaged) add(wanted keyspace.Bounds, c Change) {
-	if c.Swept {
+	if c.Swept || kv.IsFeedKey(c.Position, c.Key) {
 		return
 	}
 	if wanted.Contains(s.Bounds.Table, c.Position) && s.Bounds.Contains(s.Bounds.Table, c.Position) {

@@ -36,11 +36,17 @@ const (
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the
 // encodings, with the widest possible numbers.
 const (
+<<<<<<< HEAD
 	maxHeaderSize  = 1000 // Meta, the flags, and the lengths of the lists.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	maxHeaderSize  = 960 // Meta, the flags, and the lengths of the lists.
+=======
+	maxHeaderSize  = 1120 + maxPlaceSize // Meta, the flags, and the lengths of the lists.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	changeOverhead = 32
 	retryOverhead  = 40
 
-	maxRowSize = kv.MaxKeySize + kv.MaxValueSize + changeOverhead
+	maxRowSize = kv.MaxStoredKeySize + kv.MaxValueSize + changeOverhead
 )
 
 // changeSize bounds the encoding of a row that is written, deleted, or kept for a backup.
@@ -75,6 +81,7 @@ type writeSize struct {
 	written int // The rows that it puts, deletes or gives a new expiry.
 	kept    int // The rows that those replace, if a backup still needs them.
 	answer  int // Its dedup record.
+	feed    int // The copy of its changes in the table's change feed.
 }
 
 // newWriteSize begins the sum for a command, which is recorded if it will have a dedup record.
@@ -94,7 +101,7 @@ func (w *writeSize) addItem(item kv.Item) {
 	}
 }
 
-func (w *writeSize) fits() bool { return w.written+w.kept+w.answer <= kv.MaxWriteSize }
+func (w *writeSize) fits() bool { return w.written+w.kept+w.answer+w.feed <= kv.MaxWriteSize }
 
 // refusal explains that the command passed the limit at the operation with an index.
 func (w *writeSize) refusal(index int) kv.Result {
@@ -103,6 +110,9 @@ func (w *writeSize) refusal(index int) kv.Result {
 	if w.kept > 0 {
 		parts = append(parts, fmt.Sprintf("%d in old rows that a running backup needs", w.kept))
 		advice += ", or send it with a new request id after the backup"
+	}
+	if w.feed > 0 {
+		parts = append(parts, fmt.Sprintf("%d in the change feed", w.feed))
 	}
 	if w.answer > 0 {
 		parts = append(parts, fmt.Sprintf("%d in the answer that is kept for a retry", w.answer))

@@ -280,11 +280,11 @@ func TestTheLargestEntryReachesAStandbyThatIsBeingBackfilled(t *testing.T) {
 	home := withLargestRows(t, 4)
 	home.write("{s}", noise(0, kv.MaxValueSize-2*kv.MaxKeySize))
 	before := home.writeLargestEntry()
-	answer, entries := home.pullAsIs(eval.Pull{Copied: before, Limit: 1 << 20, Page: &wholeCopy})
-	if len(entries) != 1 || answer.Paged {
-		t.Fatalf("got %d entries, and Paged is %v", len(entries), answer.Paged)
+	answer, entries := home.pullAsIs(eval.Pull{Copied: before, Limit: 1 << 20})
+	if len(entries) != 1 {
+		t.Fatalf("got %d entries", len(entries))
 	}
-	if next, _ := home.pullAsIs(eval.Pull{After: answer.To, Limit: 1 << 20, Page: &wholeCopy}); !next.Paged {
+	if next, _ := home.pullAsIs(eval.Pull{After: answer.To, Limit: 1 << 20, Page: new(eval.PageRequest)}); next.Page == nil {
 		t.Error("the page did not come with the next pull")
 	}
 
@@ -301,7 +301,10 @@ func TestTheLargestEntryReachesAStandbyThatIsBeingBackfilled(t *testing.T) {
 		return applied.Done
 	}
 	var largest eval.Effects
-	standby.must(largest.Parse(entries[0]))
+	for entry, err := range home.store.Backlog(wholeCopy, before) { // The pull left out what is superseded.
+		home.must(err)
+		home.must(largest.Parse(entry))
+	}
 	for i := range largest.Changes {
 		largest.Changes[i].Superseded = false
 	}
@@ -352,7 +355,7 @@ func TestABackfillPagesThroughLargeDedupRecordsOfOneMoment(t *testing.T) {
 		r.batch(cmd)
 	}
 	seen := map[kv.RequestID]bool{}
-	for p := (eval.Pull{Copied: r.state.Meta.Clock, Limit: 1 << 20, Page: &wholeCopy}); ; {
+	for p := (eval.Pull{Copied: r.state.Meta.Clock, Limit: 1 << 20, Page: new(eval.PageRequest)}); ; {
 		answer, pages := r.pullAsIs(p)
 		var page eval.Effects
 		if r.must(page.Parse(pages[0])); len(pages[0]) > eval.MaxPageSize {
@@ -361,7 +364,7 @@ func TestABackfillPagesThroughLargeDedupRecordsOfOneMoment(t *testing.T) {
 		for _, record := range page.Retries {
 			seen[record.ID] = true
 		}
-		if p.Place = answer.Place; len(p.Place) == 0 {
+		if answer.Page.Next.Done {
 			break
 		}
 	}

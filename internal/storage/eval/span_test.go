@@ -380,7 +380,8 @@ func FuzzControl(f *testing.F) {
 	for _, c := range []eval.Control{
 		{Assign: &eval.Assign{Bounds: wholeCopy, Role: eval.Role{Epoch: 2, Mode: eval.Retired}}},
 		{Assign: &eval.Assign{Bounds: wholeCopy, Role: eval.Role{Epoch: 2, Mode: eval.Retired + 1}}},
-		{Pull: &eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, Close: true, Page: &wholeCopy, Place: []byte{1, 2}}},
+		{Pull: &eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, Limit: 100, Page: &eval.PageRequest{Start: eval.Cursor{Place: "\x01\x02"}}}},
+		{Backfill: &eval.Backfill{Epoch: 1, Session: 1, Extent: new(eval.PageExtent)}},
 		{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 1}},
 		{Salvage: &eval.Salvage{Bounds: wholeCopy, Place: []byte{1}}},
 	} {

@@ -2,7 +2,9 @@ package eval
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"slices"
 
@@ -15,22 +17,31 @@ import (
 type view struct {
 	reader  Reader
 	table   keyspace.TableID
+<<<<<<< HEAD
 	changes map[string]pendingChange
 	retries map[retryKey]pendingRetry
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	changes map[string]pendingChange
+	retries map[retryKey][]byte
+=======
+	changes pending[pendingChange] // The latest for each key.
+	retries pending[Retry]
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	stored    kv.Timestamp // The clock of the last entry that the store has.
 	lastWrite kv.Timestamp // And of the last that holds more than a clock.
 
-	open   layer
+	last   layer   // The last that was sealed. The open batch has all that follows it.
 	sealed []layer // Oldest first. Their indexes rise.
 }
 
 type pendingChange struct {
 	Change
-	layer uint64 // The number of the last layer that wrote the key.
-	place int    // Where in that layer's batch.
+	after uint64 // The index of the last entry before its batch.
+	place int    // Where in that batch.
 }
 
+<<<<<<< HEAD
 type pendingRetry struct {
 	record []byte
 	layer  uint64
@@ -42,57 +53,104 @@ type retryKey struct {
 }
 
 // A layer lists what one batch put in the view.
-type layer struct {
-	number  uint64
-	index   uint64
-	clock   kv.Timestamp
-	keys    []string
-	retries []retryKey
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+type retryKey struct {
+	position keyspace.Position
+	id       kv.RequestID
 }
 
+// A layer lists what one batch put in the view.
+=======
+// A layer says how much had been put in the view when a batch ended.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+type layer struct {
+	index            uint64
+	clock            kv.Timestamp
+	changes, retries uint64
+}
+
+// viewSeed keeps clients from choosing keys that collide. It affects no order.
+var viewSeed = maphash.MakeSeed()
+
 func newView(reader Reader, table keyspace.TableID, clock kv.Timestamp) view {
+<<<<<<< HEAD
 	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey]pendingRetry{}}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey][]byte{}}
+=======
+	return view{reader: userRows{reader}, table: table, stored: clock}
+}
+
+// change returns a key's pending change, or nil. A row of the change feed may have the same key as a user's, at another position.
+func (v *view) change(p keyspace.Position, key []byte) *pendingChange {
+	return v.changes.find(maphash.Bytes(viewSeed, key), func(c *pendingChange) bool { return c.Position == p && bytes.Equal(c.Key, key) })
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // place returns where the open batch has changed a key, if it has.
-func (v *view) place(key []byte) (int, bool) {
-	old, ok := v.changes[string(key)]
-	return old.place, ok && old.layer == v.open.number
+func (v *view) place(p keyspace.Position, key []byte) (int, bool) {
+	if old := v.change(p, key); old != nil && old.after == v.last.index {
+		return old.place, true
+	}
+	return 0, false
 }
 
 // write records a change that is at a place in the open batch.
 func (v *view) write(c Change, place int) {
-	key := string(c.Key)
-	v.open.keys = append(v.open.keys, key)
-	v.changes[key] = pendingChange{Change: c, layer: v.open.number, place: place}
+	hash, same := maphash.Bytes(viewSeed, c.Key), func(old *pendingChange) bool { return old.Position == c.Position && bytes.Equal(old.Key, c.Key) }
+	if old := v.changes.find(hash, same); old != nil && old.after == v.last.index {
+		old.Change, old.place = c, place
+	} else {
+		v.changes.replace(hash, pendingChange{c, v.last.index, place}, same)
+	}
+}
+
+// retry returns a request's pending record, if it has one.
+func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool) {
+	if r := v.retries.find(hashOfRequest(p, id), func(r *Retry) bool { return r.Position == p && r.ID == id }); r != nil {
+		return r.Record, true
+	}
+	return nil, false
 }
 
 func (v *view) remember(retry Retry) {
+<<<<<<< HEAD
 	key, record := retryKey{retry.Position, retry.ID}, retry.Record
 	if !retry.ID.Dated() {
 		record = BetterRecord(record, v.retries[key].record)
 	}
 	v.retries[key] = pendingRetry{record, v.open.number}
 	v.open.retries = append(v.open.retries, key)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	key := retryKey{retry.Position, retry.ID}
+	v.retries[key] = retry.Record
+	v.open.retries = append(v.open.retries, key)
+=======
+	p, id := retry.Position, retry.ID
+	v.retries.replace(hashOfRequest(p, id), retry, func(r *Retry) bool { return r.Position == p && r.ID == id })
+}
+
+func hashOfRequest(p keyspace.Position, id kv.RequestID) uint64 {
+	return maphash.Comparable(viewSeed, [...]uint64{uint64(p), uint64(id.Born), id.Session, id.Seq})
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func (v *view) seal(index uint64, clock kv.Timestamp) {
-	if n := len(v.sealed); n > 0 && index <= v.sealed[n-1].index {
-		panic(fmt.Sprintf("eval: entry %d is sealed after entry %d", index, v.sealed[n-1].index))
+	if index <= v.last.index {
+		panic(fmt.Sprintf("eval: entry %d is sealed after entry %d", index, v.last.index))
 	}
-	v.open.index = index
-	v.open.clock = clock
-	if len(v.open.keys)+len(v.open.retries) > 0 {
+	if v.changes.added+v.retries.added > v.last.changes+v.last.retries {
 		v.lastWrite = clock
 	}
-	v.sealed = append(v.sealed, v.open)
-	v.open = layer{number: v.open.number + 1}
+	v.last = layer{index: index, clock: clock, changes: v.changes.added, retries: v.retries.added}
+	v.sealed = append(v.sealed, v.last)
 }
 
 func (v *view) release(stored uint64) {
 	for len(v.sealed) > 0 && v.sealed[0].index <= stored {
 		oldest := v.sealed[0]
 		v.sealed, v.stored = v.sealed[1:], oldest.clock
+<<<<<<< HEAD
 		for _, key := range oldest.keys {
 			if c, ok := v.changes[key]; ok && c.layer == oldest.number {
 				delete(v.changes, key)
@@ -107,16 +165,34 @@ func (v *view) release(stored uint64) {
 	// A change that outlived its layer would hide the store's row for the rest of the term.
 	if len(v.sealed) == 0 && len(v.changes) > len(v.open.keys) {
 		panic(fmt.Sprintf("eval: the store has every entry, and %d changes still hide it", len(v.changes)))
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		for _, key := range oldest.keys {
+			if c, ok := v.changes[key]; ok && c.layer == oldest.number {
+				delete(v.changes, key)
+			}
+		}
+		for _, key := range oldest.retries {
+			delete(v.retries, key)
+		}
+	}
+	// A change that outlived its layer would hide the store's row for the rest of the term.
+	if len(v.sealed) == 0 && len(v.changes) > len(v.open.keys) {
+		panic(fmt.Sprintf("eval: the store has every entry, and %d changes still hide it", len(v.changes)))
+=======
+		v.changes.dropThrough(oldest.changes)
+		v.retries.dropThrough(oldest.retries)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 }
 
 func (v *view) row(p keyspace.Position, key []byte) (Row, bool, error) {
-	if c, ok := v.changes[string(key)]; ok {
+	if c := v.change(p, key); c != nil {
 		return c.Row, !c.Deleted, nil
 	}
 	return v.reader.Row(v.table, p, key)
 }
 
+<<<<<<< HEAD
 func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
 	if pending, ok := v.retries[retryKey{p, id}]; ok {
 		return pending.record, true, nil
@@ -126,22 +202,30 @@ func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool, error)
 
 // rows merges the pending changes at p with the stored rows, from start on.
 func (v *view) rows(p keyspace.Position, start []byte) iter.Seq2[Keyed, error] {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// rows merges the pending changes at p with the stored rows, from start on.
+func (v *view) rows(p keyspace.Position, start []byte) iter.Seq2[Keyed, error] {
+=======
+// rows merges the pending changes in bounds with the stored rows, from key start of the first position.
+func (v *view) rows(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error] {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	var pending []Keyed
-	for _, c := range v.changes {
-		if c.Position == p && !c.Deleted && bytes.Compare(c.Key, start) >= 0 {
-			pending = append(pending, Keyed{Position: p, Key: c.Key, Row: c.Row})
+	for c := range v.changes.all() {
+		row := Keyed{Position: c.Position, Key: c.Key, Row: c.Row}
+		if !c.Deleted && !kv.IsFeedKey(c.Position, c.Key) && c.Position <= bounds.Last && comparePlaces(row, Keyed{Position: bounds.First, Key: start}) >= 0 {
+			pending = append(pending, row)
 		}
 	}
-	slices.SortFunc(pending, func(a, b Keyed) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(pending, comparePlaces)
 
 	return func(yield func(Keyed, error) bool) {
-		for stored, err := range v.reader.Rows(v.table, p, start) {
-			for ; len(pending) > 0 && bytes.Compare(pending[0].Key, stored.Key) <= 0; pending = pending[1:] {
+		for stored, err := range v.reader.Within(bounds, start) {
+			for ; len(pending) > 0 && comparePlaces(pending[0], stored) <= 0; pending = pending[1:] {
 				if !yield(pending[0], nil) {
 					return
 				}
 			}
-			if _, replaced := v.changes[string(stored.Key)]; !replaced && !yield(stored, err) {
+			if v.change(stored.Position, stored.Key) == nil && !yield(stored, err) {
 				return
 			}
 		}
@@ -151,4 +235,11 @@ func (v *view) rows(p keyspace.Position, start []byte) iter.Seq2[Keyed, error] {
 			}
 		}
 	}
+}
+
+func comparePlaces(a, b Keyed) int {
+	if a.Position != b.Position {
+		return cmp.Compare(a.Position, b.Position)
+	}
+	return bytes.Compare(a.Key, b.Key)
 }

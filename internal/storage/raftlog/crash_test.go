@@ -108,6 +108,9 @@ func (tr *trial) write(t *rapid.T) {
 	for range rapid.IntRange(1, 12).Draw(t, "writes") {
 		tr.append(t)
 		w := tr.log.Take()
+		if rapid.Bool().Draw(t, "extends") {
+			w.ExtendAhead()
+		}
 		tr.writing = maps.Clone(tr.now)
 		tr.append(t) // The owner goes on meanwhile.
 		if tr.log.Overgrown() {

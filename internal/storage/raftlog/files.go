@@ -3,6 +3,7 @@ package raftlog
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,7 @@ type files struct {
 	fs     vfs.FS
 	dir    string
 	head   vfs.File
+	length int64 // Up to which the head needs no zeros; see extend.
 	spares []string
 
 	hadDamageMark bool
@@ -94,13 +96,16 @@ func (f *files) rewrite(s segment, contents []byte) (err error) {
 	return durable.SyncDir(f.fs, f.dir)
 }
 
-func (f *files) write(at location, data []byte) error {
+func (f *files) write(at location, data []byte, ahead int) error {
 	if at.offset == 0 {
 		if err := f.start(at.segment); err != nil {
 			return err
 		}
 	}
 	if _, err := f.head.Write(data); err != nil {
+		return err
+	}
+	if err := f.extend(int64(at.offset)+int64(len(data)), ahead); err != nil {
 		return err
 	}
 	return f.head.SyncData()
@@ -112,8 +117,9 @@ func (f *files) start(s segment) (err error) {
 	}
 	if len(f.spares) > 0 {
 		f.head, err = f.fs.ReuseForWrite(f.spares[0], f.path(s), vfs.WriteCategoryUnspecified)
-		f.spares = f.spares[1:]
+		f.spares, f.length = f.spares[1:], math.MaxInt64
 	} else {
+		f.length = 0
 		f.head, err = f.fs.Create(f.path(s), vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {

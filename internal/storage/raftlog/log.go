@@ -34,6 +34,9 @@ type Options struct {
 	// Size is how much log to keep. A replica that falls further behind than
 	// this needs a snapshot.
 	Size int64
+
+	// Extends enables Write.ExtendAhead. The FS must then support WriteAt, which the simulation's does not.
+	Extends bool
 }
 
 const (
@@ -42,6 +45,9 @@ const (
 
 	// stretch is how many times its size the log may reach for a snapshot's sake.
 	stretch = 8
+
+	// maxReaders bounds the files that stay open for reading. The log of a long copy can have thousands.
+	maxReaders = 2 * segmentsKept
 
 	// entryWeight is what an entry counts for beyond its bytes. Each has a slot
 	// in memory, so a log of tiny entries must be a shorter one.
@@ -123,6 +129,10 @@ type Write struct {
 	at     location
 	data   []byte
 	retire []segment
+
+	// See ExtendAhead.
+	ahead     int
+	roomAhead int64
 }
 
 // Take returns all that has been appended. The Log must be Dirty.
@@ -133,6 +143,9 @@ func (l *Log) Take() *Write {
 		l.buffer = append(l.buffer, recordSeal)
 	}
 	w := &Write{files: l.files, at: l.head, data: l.buffer, retire: l.retire}
+	if l.options.Extends {
+		w.roomAhead = l.SegmentSize() - l.weight
+	}
 	l.head.offset += uint32(len(l.buffer))
 	l.buffer, l.spent, l.retire = l.spent[:0], nil, nil
 	if full {
@@ -149,7 +162,7 @@ func (w *Write) Size() int { return len(w.data) }
 func (w *Write) Perform() error {
 	binary.BigEndian.PutUint32(w.data, uint32(len(w.data)-batchHeaderSize))
 	binary.BigEndian.PutUint32(w.data[4:], batchChecksum(w.at, w.data[batchHeaderSize:]))
-	if err := w.files.write(w.at, w.data); err != nil {
+	if err := w.files.write(w.at, w.data, w.ahead); err != nil {
 		return fmt.Errorf("writing the log: %w", err)
 	}
 	return w.files.retire(w.retire)
@@ -187,8 +200,10 @@ func (l *Log) begin(kind byte) {
 func (l *Log) Overgrown() bool { return l.head.segment-l.oldest >= segmentsKept }
 
 // Overstretched reports whether it is time to Trim even though a replica is
-// catching up from a snapshot, and will have to start again.
-func (l *Log) Overstretched() bool { return l.head.segment-l.oldest >= stretch*segmentsKept }
+// catching up from a snapshot, and will have to start again. Extra is how many more bytes that replica is worth.
+func (l *Log) Overstretched(extra uint64) bool {
+	return uint64(l.head.segment-l.oldest) >= stretch*segmentsKept+extra/uint64(l.SegmentSize())
+}
 
 // Trim drops the oldest segments. Durable gives the index up to which each
 // range's state is on disk without the log; a range that is not in it has none.
@@ -202,10 +217,7 @@ func (l *Log) Trim(durable map[cell.RangeID]uint64) error {
 	// The files go after the next Write, which holds the entries that moved.
 	l.begin(recordPadding)
 	for ; l.oldest < keep; l.oldest++ {
-		if reader := l.readers[l.oldest]; reader != nil {
-			reader.Close()
-			delete(l.readers, l.oldest)
-		}
+		l.closeReader(l.oldest)
 		l.retire = append(l.retire, l.oldest)
 	}
 	return nil
@@ -219,6 +231,9 @@ func (l *Log) Prune(keep func(cell.RangeID) bool) {
 func (l *Log) readAt(at location, size uint32) ([]byte, error) {
 	reader := l.readers[at.segment]
 	if reader == nil {
+		if len(l.readers) == maxReaders {
+			l.closeReader(slices.Min(slices.Collect(maps.Keys(l.readers))))
+		}
 		var err error
 		if reader, err = l.options.FS.Open(l.files.path(at.segment)); err != nil {
 			return nil, err
@@ -228,4 +243,11 @@ func (l *Log) readAt(at location, size uint32) ([]byte, error) {
 	data := make([]byte, size)
 	_, err := reader.ReadAt(data, int64(at.offset))
 	return data, err
+}
+
+func (l *Log) closeReader(s segment) {
+	if reader := l.readers[s]; reader != nil {
+		reader.Close()
+		delete(l.readers, s)
+	}
 }

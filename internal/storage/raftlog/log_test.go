@@ -193,3 +193,13 @@ func TestASegmentThatIsAlsoASpareIsReusedOnce(t *testing.T) {
 		t.Errorf("the log counts on the spares %v, and has %v", spares, r.files(spareSuffix))
 	}
 }
+
+// While a large range is copied, the log can grow to thousands of files. The new replica then needs them all.
+func TestReadingALongLogKeepsFewFilesOpen(t *testing.T) {
+	r := open(t, vfs.NewMem(), smallLog)
+	r.attach(1, first)
+	r.grow(1, 2000)
+	if read := len(r.terms(1, 1)); read != 1999 || len(r.log.readers) > 2*segmentsKept {
+		t.Errorf("after %d entries were read, %d files are open", read, len(r.log.readers))
+	}
+}

@@ -33,7 +33,7 @@ type rig struct {
 }
 
 func options(fs vfs.FS, size int64) Options {
-	return Options{FS: fs, Dir: testDir, Size: size, Logger: slog.New(slog.DiscardHandler)}
+	return Options{FS: fs, Dir: testDir, Size: size, Extends: true, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func open(t rapid.TB, fs vfs.FS, size int64) *rig {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // An Update is one step in the life of a replica.
@@ -19,8 +18,14 @@ type Update struct {
 	Reshaped bool     // State.Range has changed, or the replica is new.
 	Right    *State   // The new side of a split.
 
+	// Checked is what a consistency check is to read just after this update, if one is. The store does nothing with it.
+	Checked keyspace.Bounds
+
 	// Discarded is set instead of Right if the replica deletes what a split takes from it.
 	Discarded *keyspace.Bounds
+
+	// Absorbed is the tombstone of the right neighbor, if the replica has taken over its keys.
+	Absorbed *cell.Range
 
 	// Erase deletes the replica and its data instead. It leaves Tombstone
 	// behind, if that is set.
@@ -44,6 +49,8 @@ func (s *Store) Apply(updates []Update) (err error) {
 			_, err = s.buffer(u)
 		case len(u.Revived) > 0:
 			err = s.carve(u)
+		case u.Absorbed != nil:
+			err = s.merge(u)
 		case u.Erase:
 			err = s.erase(u.State.Range, u.Tombstone)
 		default:
@@ -61,10 +68,10 @@ func (s *Store) buffer(u *Update) (*holding, error) {
 		return nil, err
 	}
 	for len(s.parsed) < len(u.Effects) {
-		s.parsed = append(s.parsed, eval.Effects{})
+		s.parsed = append(s.parsed, parsedEntry{})
 	}
 	for i, encoded := range u.Effects {
-		if err := s.parsed[i].Parse(encoded); err != nil {
+		if err := s.parsed[i].parse(encoded); err != nil {
 			return nil, corrupt(err)
 		}
 	}
@@ -83,6 +90,12 @@ func (s *Store) buffer(u *Update) (*holding, error) {
 // reshape goes straight to the tree. Other replicas' updates may rest on it, and
 // after a crash none of those may be there without it.
 func (s *Store) reshape(u *Update) error {
+	hasManyUndated := func(h *holding) bool {
+		return h.id == u.State.Range.ID && h.buffers[active] != nil && h.buffers[active].undated >= manyUndated
+	}
+	if err := s.spillIf(hasManyUndated); err != nil {
+		return err
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if u.Right != nil {
@@ -119,10 +132,7 @@ func (s *Store) split(u *Update) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.bounds = left.Bounds
-	s.holdings.add(&holding{
-		id: right.ID, bounds: right.Bounds, life: h.life, records: h.records, keys: h.keys, idle: h.idle,
-		filter: h.filter, file: h.file,
-	})
+	s.holdings.add(&holding{id: right.ID, bounds: right.Bounds, life: h.life, records: h.records})
 	return err
 }
 

@@ -69,14 +69,13 @@ func (s *Store) bufferedBacklog(bounds keyspace.Bounds, after kv.Timestamp) (_ k
 func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bounds, b *buffer) {
 	if b.trimmed && h.backlogStart <= b.floor {
 		s.deleteExtent(batch, extent{backlogKey(bounds, h.backlogStart), backlogKey(bounds, b.floor+1)})
-		h.backlogStart = b.floor + 1
 	}
 	for _, entry := range b.backlog {
-		h.backlogStart = min(h.backlogStart, entry.clock)
 		batch.Set(backlogKey(bounds, entry.clock), entry.effects, nil)
 	}
 }
 
+<<<<<<< HEAD
 // backlogBatchSize is how much of a backlog a split copies in one batch.
 const backlogBatchSize = 8 << 20
 
@@ -109,6 +108,26 @@ func (s *Store) copyBacklogAhead(left keyspace.Bounds, right *State) (copied str
 // copyBacklog gives the right side of a split its own, apart from what is copied already. The batch must be indexed.
 func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds, copied stretch) error {
 	add := func(_, entry []byte) bool {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// copyBacklog gives the right side of a split its own. The batch must be indexed.
+func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds) error {
+	return walk(batch, backlogAfter(left, 0), func(_, entry []byte) bool {
+=======
+// backlogStartAfter returns what a holding's backlogStart becomes once the tree has the buffer.
+func (b *buffer) backlogStartAfter(start kv.Timestamp) kv.Timestamp {
+	if b.trimmed {
+		start = max(start, b.floor+1)
+	}
+	for _, entry := range b.backlog {
+		start = min(start, entry.clock)
+	}
+	return start
+}
+
+// copyBacklog gives the right side of a split its own. The batch must be indexed.
+func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds) error {
+	return walk(batch, backlogAfter(left, 0), func(_, entry []byte) bool {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		batch.Set(backlogKey(right, eval.ClockOf(entry)), entry, nil)
 		return true
 	}

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"hash/maphash"
 
+	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/cpucache"
 )
 
 // A buffer holds one replica's latest entries, which the tree has yet to see. It
@@ -16,25 +19,74 @@ type buffer struct {
 	state State // After its last entry.
 	size  int   // Roughly, in memory.
 
-	changes  list[eval.Change] // The latest for each key.
+	entries list[entry]
+
+	changes  list[item] // The latest for each key.
 	byKey    index
 	expiring bool // Some change bears on the index of expiries.
 
+<<<<<<< HEAD
 	retries   list[slotted]      // Every one, so that replicas agree wherever their buffers end.
 	byID      index              // Followers keep it too, or a new leader would begin by indexing a whole buffer.
 	clearedAt [eval.AllSlots]int // One more than the retries before the slot's last clearing; zero for none.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	retries   list[slotted]   // Every one, so that replicas agree wherever their buffers end.
+	byID      index           // Followers keep it too, or a new leader would begin by indexing a whole buffer.
+	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
+=======
+	retries   list[item] // Every one, so that replicas agree wherever their buffers end.
+	byID      index      // Followers keep it too, or a new leader would begin by indexing a whole buffer.
+	undated   int
+	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	kept    []eval.Change // For a backup. No key is kept twice for one cut.
 	dropped bool          // Those that were kept before these are void.
+
+	feedHeads []keyspace.Position // Of the changes for which changefeed.IsHeadKey holds.
 
 	backlog []shipped
 	floor   kv.Timestamp // Up to which the backlog was trimmed,
 	trimmed bool         // if it was.
 }
 
-type slotted struct {
-	eval.Retry
-	slot int
+type entry struct {
+	encoded []byte
+	clock   kv.Timestamp
+	slot    int // Of its retry records.
+}
+
+// An item says where a change or a retry record is encoded. It is small and has no pointer, because a buffer has a
+// million, which the garbage collector would otherwise scan.
+type item struct {
+	position keyspace.Position
+	entry    uint32
+	offset   uint32 // With these flags.
+}
+
+const (
+	itemExpires     = 1 << 31 // The change's row has an expiry.
+	itemWasExpiring = 1 << 30 // The change is WasExpiring, or one that it has replaced was.
+	itemFlags       = itemExpires | itemWasExpiring
+)
+
+// A parsedEntry is the effects of an entry, with the offset of each change and then of each retry record.
+type parsedEntry struct {
+	eval.Effects
+	offsets []uint32
+	hashes  []uint64
+}
+
+func (e *parsedEntry) parse(encoded []byte) error {
+	e.offsets, e.hashes = e.offsets[:0], e.hashes[:0]
+	err := e.ParseWithOffsets(encoded, func(offset int) { e.offsets = append(e.offsets, uint32(offset)) })
+	for i := range e.Changes {
+		e.hashes = append(e.hashes, hashOf(e.Changes[i].Position, e.Changes[i].Key))
+	}
+	for i := range e.Retries {
+		e.hashes = append(e.hashes, hashOfID(e.Retries[i].Position, e.Retries[i].ID))
+	}
+	return err
 }
 
 type shipped struct {
@@ -43,27 +95,59 @@ type shipped struct {
 }
 
 // itemOverhead is what a change or a retry record takes beyond its entry's bytes.
-const itemOverhead = 112
+const itemOverhead = 40
+
+// rowOverhead is the same for a row that is held decoded.
+const rowOverhead = 112
+
+// prefetchGroup is how many keys are fetched into the processor's cache before the first of them is used.
+const prefetchGroup = 32
 
 // add takes an entry, both parsed and as it was.
+<<<<<<< HEAD
 func (b *buffer) add(e *eval.Effects, encoded []byte) {
 	items := b.changes.length + b.retries.length
 	window := &e.Meta.Window
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func (b *buffer) add(e *eval.Effects, encoded []byte) {
+	items := b.changes.length + b.retries.length
+	slot := e.Meta.Window.Slot
+=======
+func (b *buffer) add(e *parsedEntry, encoded []byte) {
+	items, number := b.changes.length+b.retries.length, uint32(b.entries.length)
+	b.entries.add(entry{encoded, e.Meta.Clock, e.Meta.Window.Slot})
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if e.ClearSlot {
+<<<<<<< HEAD
 		b.clearedAt[window.SlotFor(false)] = b.retries.length + 1
 	}
 	if e.ClearOwnIDSlot {
 		b.clearedAt[window.SlotFor(true)] = b.retries.length + 1
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		b.clearedAt[slot] = b.retries.length + 1
+=======
+		b.clearedAt[e.Meta.Window.Slot] = b.retries.length + 1
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
-	for i := range e.Changes {
-		if !e.Changes[i].Superseded {
-			b.change(e.Changes[i])
+	b.addChanges(e, number)
+	b.addRetries(e, number)
+	for i := range e.Retries {
+		if !e.Retries[i].ID.Dated() {
+			b.undated++
 		}
 	}
+<<<<<<< HEAD
 	for _, retry := range e.Retries {
 		b.retries.add(slotted{retry, window.SlotFor(retry.Lasting)})
 		b.byID.add(hashOfID(retry.Position, retry.ID))
 	}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	for _, retry := range e.Retries {
+		b.retries.add(slotted{retry, slot})
+		b.byID.add(hashOfID(retry.Position, retry.ID))
+	}
+=======
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if e.DropKept {
 		b.kept, b.dropped = nil, true
 	}
@@ -74,18 +158,93 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 	if e.Ship {
 		b.backlog = append(b.backlog, shipped{e.Meta.Clock, encoded})
 	}
-	b.size += len(encoded) + (b.changes.length+b.retries.length-items+len(e.Kept))*itemOverhead
+	b.size += len(encoded) + (1+b.changes.length+b.retries.length-items)*itemOverhead + len(e.Kept)*rowOverhead
 }
 
-func (b *buffer) change(c eval.Change) {
-	b.expiring = b.expiring || affects(&c, sectionExpiries)
-	hash := hashOf(c.Position, c.Key)
+func (b *buffer) addChanges(e *parsedEntry, number uint32) {
+	var probes [prefetchGroup]probe
+	for first := 0; first < len(e.Changes); first += prefetchGroup {
+		n := min(prefetchGroup, len(e.Changes)-first)
+		for i := range n {
+			probes[i] = probe{b, e.hashes[first+i]}
+		}
+		prefetchChanges(probes[:n])
+		for i := first; i < first+n; i++ {
+			if c := &e.Changes[i]; !c.Superseded {
+				b.change(c, item{c.Position, number, e.offsets[i]}, e.hashes[i])
+			}
+		}
+	}
+}
+
+func (b *buffer) addRetries(e *parsedEntry, number uint32) {
+	offsets, hashes := e.offsets[len(e.Changes):], e.hashes[len(e.Changes):]
+	for i, hash := range hashes {
+		for j := i; i%prefetchGroup == 0 && j < min(i+prefetchGroup, len(hashes)); j++ {
+			b.byID.prefetch(hashes[j])
+		}
+		b.retries.add(item{e.Retries[i].Position, number, offsets[i]})
+		b.byID.add(hash)
+	}
+}
+
+func (b *buffer) change(c *eval.Change, it item, hash uint64) {
+	it.offset |= uint32(codec.Flag(c.Row.Expires != 0, itemExpires) | codec.Flag(c.WasExpiring, itemWasExpiring))
+	b.expiring = b.expiring || it.affects(sectionExpiries)
 	if earlier := b.findChange(hash, c.Position, c.Key); earlier != nil {
-		c.WasExpiring = c.WasExpiring || earlier.WasExpiring
-		*earlier = c
+		it.offset |= earlier.offset & itemWasExpiring
+		*earlier = it
 	} else {
 		b.byKey.add(hash)
-		b.changes.add(c)
+		b.changes.add(it)
+		if changefeed.IsHeadKey(c.Position, c.Key) {
+			b.feedHeads = append(b.feedHeads, c.Position)
+		}
+	}
+}
+
+// encoding returns an item's entry from the item on.
+func (b *buffer) encoding(it item) []byte {
+	return b.entries.at(int(it.entry)).encoded[it.offset&^itemFlags:]
+}
+
+func (b *buffer) keyOf(it item) []byte {
+	_, key := eval.ReadChangedKey(codec.NewReader(b.encoding(it)))
+	return key
+}
+
+func (b *buffer) changeOf(it item) eval.Change {
+	c := eval.ReadChange(codec.NewReader(b.encoding(it)), b.entries.at(int(it.entry)).clock)
+	c.WasExpiring = it.offset&itemWasExpiring != 0
+	return c
+}
+
+func (b *buffer) retryOf(it item) eval.Retry { return eval.ReadRetry(codec.NewReader(b.encoding(it))) }
+
+func (b *buffer) slotOf(it item) int { return b.entries.at(int(it.entry)).slot }
+
+func (b *buffer) prefetch(it item, size int) { cpucache.PrefetchBytes(b.encoding(it), size) }
+
+// A probe is a hash that findChange will be asked for.
+type probe struct {
+	buffer *buffer
+	hash   uint64
+}
+
+// prefetchChanges takes each of the three steps of findChange for all the probes at once.
+func prefetchChanges(probes []probe) {
+	for _, p := range probes {
+		p.buffer.byKey.prefetch(p.hash)
+	}
+	for _, p := range probes {
+		for i := range p.buffer.byKey.candidates(p.hash) {
+			cpucache.Prefetch(p.buffer.changes.at(i))
+		}
+	}
+	for _, p := range probes {
+		for i := range p.buffer.byKey.candidates(p.hash) {
+			p.buffer.prefetch(*p.buffer.changes.at(i), 48)
+		}
 	}
 }
 
@@ -102,27 +261,51 @@ func hashOfID(p keyspace.Position, id kv.RequestID) uint64 {
 	return maphash.Comparable(seeds[0], id) ^ uint64(p)
 }
 
-func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *eval.Change {
+func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *item {
 	for i := range b.byKey.candidates(hash) {
-		if c := b.changes.at(i); c.Position == p && bytes.Equal(c.Key, key) {
-			return c
+		if it := b.changes.at(i); it.position == p && bytes.Equal(b.keyOf(*it), key) {
+			return it
 		}
 	}
 	return nil
 }
 
+<<<<<<< HEAD
 // findRetry returns an ID's best record, from a slot that has not been cleared since, or nil.
 func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) (best []byte) {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+// findRetry returns an ID's record, from a slot that has not been cleared since.
+func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) ([]byte, bool) {
+=======
+// findRetry returns an ID's latest record, from a slot that has not been cleared since.
+func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) (record []byte, found bool) {
+	latest := -1
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	for i := range b.byID.candidates(hashOfID(p, id)) {
+<<<<<<< HEAD
 		if r := b.retries.at(i); r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
 			best = eval.BetterRecord(best, r.Record)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if r := b.retries.at(i); r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
+			return r.Record, true
+=======
+		it := *b.retries.at(i)
+		if r := b.retryOf(it); i > latest && r.Position == p && r.ID == id && b.keeps(i) && !cleared[b.slotOf(it)] {
+			record, latest = r.Record, i
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
+<<<<<<< HEAD
 	return best
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return nil, false
+=======
+	return record, latest >= 0
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // keeps reports whether a retry record has outlived every clearing of its slot.
-func (b *buffer) keeps(i int) bool { return i+1 >= b.clearedAt[b.retries.at(i).slot] }
+func (b *buffer) keeps(i int) bool { return i+1 >= b.clearedAt[b.slotOf(*b.retries.at(i))] }
 
 // seeds keep clients from choosing keys that collide. They affect no order.
 var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -12,16 +13,19 @@ import (
 // starts small, so that a quiet node stays so, and forgets whatever it likes.
 type counters struct {
 	sets   []counterSet
-	older  []counterSet // From before it last grew. Rows move over as they are found.
-	limit  int          // Of sets.
-	filled int          // Since it last grew.
+	limit  int // Of sets.
+	filled int // The rows that it has taken.
 }
 
-// A counterSet has a place for a row that has been used twice, and one for a newcomer.
-type counterSet [2]counter
+// A counterSet has rows one after another, the last that was used first, and then zeros. Four counters fit.
+type counterSet [counterSetSize]byte
 
-const counterSetSize = 128
+// A row is a byte with its length, its name, its version, its expiry if the first byte has a flag, and its value.
+const (
+	counterSetSize = 128
+	maxCachedValue = 31
 
+<<<<<<< HEAD
 type counter struct {
 	name    counterName
 	version kv.Version
@@ -30,13 +34,38 @@ type counter struct {
 	carried bool
 	value   [30]byte
 }
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+type counter struct {
+	name    counterName
+	version kv.Version
+	expires kv.Timestamp
+	size    uint8
+	value   [31]byte
+}
+=======
+	versionAt  = 1 + 8 + 5
+	valueAt    = versionAt + 8
+	expiryFlag = 0x80
+)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
-// A counterName stands for a key, in one life of its replica. With 128 secret bits,
+// A counterName stands for a key, in one life of its replica. With the 104 secret bits that the cache keeps,
 // two that are equal by chance are far rarer than a fault in the memory that holds them.
 type counterName [2]uint64
 
 func nameOf(life uint64, p keyspace.Position, key []byte) counterName {
-	return counterName{hashOf(p, key), maphash.Bytes(seeds[1], key) + life}
+	// The second word has those bits of the position that the cache drops from the first.
+	return counterName{hashOf(p, key), maphash.Bytes(seeds[1], key) + (life<<droppedBits | uint64(p)&^keptBits)}
+}
+
+// keptBits are those of a name's first word that a row has.
+const (
+	droppedBits = 24
+	keptBits    = 1<<64 - 1<<droppedBits
+)
+
+func nameIn(row []byte) counterName {
+	return counterName{binary.LittleEndian.Uint64(row[versionAt-8:]) & keptBits, binary.LittleEndian.Uint64(row[1:])}
 }
 
 func newCounters(size int64) counters {
@@ -47,64 +76,117 @@ func setOf(sets []counterSet, name counterName) *counterSet {
 	return &sets[name[0]>>32*uint64(len(sets))>>32]
 }
 
-func (set *counterSet) find(name counterName) *counter {
-	if set[1].name == name {
-		set[0], set[1] = set[1], set[0]
+// endOf returns where the row that starts at some place ends. That is the same place if there is none.
+func (set *counterSet) endOf(start int) int {
+	if start == len(set) {
+		return start
 	}
-	if set[0].name != name {
-		return nil
-	}
-	return &set[0]
+	return start + int(set[start]&^expiryFlag)
 }
 
-func (set *counterSet) place() *counter {
-	if set[0].name == (counterName{}) {
-		return &set[0]
+// find returns where a row is. If there is none, both are the end of the last row.
+func (set *counterSet) find(name counterName) (start, end int) {
+	name[0] &= keptBits
+	for end = set.endOf(0); end > start && nameIn(set[start:]) != name; {
+		start, end = end, set.endOf(end)
 	}
-	return &set[1]
+	return start, end
 }
 
-// find returns a row's place, or nil.
-func (cs *counters) find(name counterName) *counter {
-	set := setOf(cs.sets, name)
-	c := set.find(name)
-	if c == nil && cs.older != nil {
-		if old := setOf(cs.older, name).find(name); old != nil {
-			c = set.place()
-			*c, *old = *old, counter{}
-		}
+func (set *counterSet) remove(start, end int) {
+	clear(set[start+copy(set[start:], set[end:]):])
+}
+
+// insert puts a row where another starts, or after the last, and drops those that then do not fit.
+func (set *counterSet) insert(at int, row []byte) {
+	copy(set[at+len(row):], set[at:])
+	copy(set[at:], row)
+	for end := set.endOf(at); end > at && end <= len(set); end = set.endOf(at) {
+		at = end
 	}
-	return c
+	clear(set[at:])
+}
+
+// admit puts a newcomer second, so that a stream of rows that are used once leaves each set its busiest.
+func (set *counterSet) admit(row []byte) { set.insert(set.endOf(0), row) }
+
+func (cs *counters) has(name counterName) bool {
+	start, end := setOf(cs.sets, name).find(name)
+	return end > start
 }
 
 func (cs *counters) get(name counterName) (eval.Row, bool) {
-	c := cs.find(name)
-	if c == nil {
+	set := setOf(cs.sets, name)
+	start, end := set.find(name)
+	if end == start {
 		return eval.Row{}, false
 	}
+<<<<<<< HEAD
 	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires, Carried: c.carried}, true
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires}, true
+=======
+	encoded := append(make([]byte, 0, counterSetSize/2), set[start:end]...)
+	if start > 0 {
+		copy(set[len(encoded):], set[:start])
+		copy(set[:], encoded)
+	}
+	row, value := eval.Row{Version: kv.Version(binary.LittleEndian.Uint64(encoded[versionAt:]))}, encoded[valueAt:]
+	if encoded[0]&expiryFlag != 0 {
+		row.Expires, value = kv.Timestamp(binary.LittleEndian.Uint64(value)), value[8:]
+	}
+	row.Value = append([]byte(nil), value...)
+	return row, true
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // note says what the tree holds for a key, and reports whether the cache has taken it.
 func (cs *counters) note(name counterName, row eval.Row, exists bool) bool {
-	c, fits := cs.find(name), exists && len(row.Value) <= len(counter{}.value)
-	if c != nil {
-		*c = counter{}
-	} else if fits {
-		c = cs.place(name)
+	set := setOf(cs.sets, name)
+	start, end := set.find(name)
+	if end > start {
+		set.remove(start, end)
 	}
+<<<<<<< HEAD
 	if fits {
 		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value)), carried: row.Carried}
 		copy(c.value[:], row.Value)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if fits {
+		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value))}
+		copy(c.value[:], row.Value)
+=======
+	if !exists || len(row.Value) > maxCachedValue {
+		return false
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
-	return fits
+	encoded := make([]byte, valueAt, counterSetSize/2)
+	binary.LittleEndian.PutUint64(encoded[versionAt-8:], name[0])
+	binary.LittleEndian.PutUint64(encoded[1:], name[1])
+	binary.LittleEndian.PutUint64(encoded[versionAt:], uint64(row.Version))
+	if row.Expires != 0 {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(row.Expires))
+		encoded[0] = expiryFlag
+	}
+	encoded = append(encoded, row.Value...)
+	encoded[0] |= byte(len(encoded))
+	if end > start {
+		set.insert(0, encoded)
+		return true
+	}
+	set.admit(encoded)
+	if cs.filled++; cs.filled > len(cs.sets) && len(cs.sets) < cs.limit {
+		cs.grow()
+	}
+	return true
 }
 
-func (cs *counters) place(name counterName) *counter {
-	if cs.filled++; cs.filled > len(cs.sets) {
-		if cs.older, cs.filled = nil, 0; len(cs.sets) < cs.limit {
-			cs.older, cs.sets = cs.sets, make([]counterSet, min(cs.limit, 4*len(cs.sets)))
+func (cs *counters) grow() {
+	old := cs.sets
+	cs.sets = make([]counterSet, min(cs.limit, 4*len(old)))
+	for i := range old {
+		for start, end := 0, old[i].endOf(0); end > start; start, end = end, old[i].endOf(end) {
+			setOf(cs.sets, nameIn(old[i][start:])).admit(old[i][start:end])
 		}
 	}
-	return setOf(cs.sets, name).place()
 }

@@ -22,7 +22,7 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 			e.start = place
 		}
 		switch sec := section(e.start[0]); {
-		case sec == sectionBacklog || sec == sectionKept:
+		case sec == sectionBacklog || sec == sectionKept || sec == sectionFeedHeads || sec.holdsSortedPacks():
 		case sec == sectionExpiries:
 			err = s.Settle(bounds) // Only the tree has records in order. Paging through the rows has kept the buffer small.
 		case bytes.Compare(e.end, place) <= 0:
@@ -31,13 +31,18 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 		case sec.holdsPacks():
 			next, err = d.packs(sec, bounds, place)
 		default:
-			next, err = d.pairs(s.pairs(e))
+			next, err = d.undated(e)
 		}
 		if next != nil || err != nil {
 			break
 		}
 	}
 	return next, err
+}
+
+// PlaceOf implements eval.Reader.
+func (*Store) PlaceOf(table keyspace.TableID, p keyspace.Position, key []byte) []byte {
+	return dataKey(nil, sectionRows, table, p, key)
 }
 
 type dump struct {
@@ -65,6 +70,13 @@ func (d *dump) pairs(pairs iter.Seq2[pair, error]) (next []byte, err error) {
 	return nil, nil
 }
 
+func (d *dump) undated(e extent) (next []byte, err error) {
+	var snapshot *pebble.Snapshot
+	defer d.store.retryFiles.Pin(func() { snapshot = d.store.db.NewSnapshot() })()
+	next, err = d.pairs(copies(func(visit func(key, value []byte) bool) error { return d.store.walkData(snapshot, e, visit) }))
+	return next, errors.Join(err, snapshot.Close())
+}
+
 func (d *dump) pair(pair pair) error {
 	p, key := splitDataKey(pair.key)
 	if section(pair.key[0]) == sectionRows {
@@ -89,7 +101,10 @@ func (d *dump) packs(sec section, bounds keyspace.Bounds, place []byte) (next []
 		}
 	}
 	// One iterator serves the whole page. That may be hundreds of stripes, with a record in each.
-	it, err := openPacks(d.store.db, slot, keyspace.Bounds{Table: bounds.Table, First: from, Last: bounds.Last | stripeMask})
+	var it *pebble.Iterator
+	defer d.store.retryFiles.Pin(func() {
+		it, err = openPacks(d.store.db, slot, keyspace.Bounds{Table: bounds.Table, First: from, Last: bounds.Last | stripeMask})
+	})()
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +121,7 @@ func (d *dump) packs(sec section, bounds keyspace.Bounds, place []byte) (next []
 			return since.append(dataKey(nil, sec, bounds.Table, from, nil)), nil
 		}
 		stripe.First, stripe.Last = max(stripe.First, bounds.First), min(stripe.Last, bounds.Last)
-		records, until, err := stripeRecords(it, slot, stripe, since, d.room)
+		records, until, err := d.store.stripeRecords(it, slot, stripe, since, d.room)
 		for _, r := range records {
 			d.into.Retries, d.room = append(d.into.Retries, r), d.room-recordSize(r)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -16,8 +17,11 @@ import (
 type Export struct {
 	State State
 
+	store    *Store
 	snapshot *pebble.Snapshot
+	unpin    func()
 	left     []extent
+	piece    keyspace.Bounds
 	digest   *xxhash.Digest
 	contents uint64
 }
@@ -28,11 +32,30 @@ func (s *Store) Export(id cell.RangeID) (*Export, error) {
 		return nil, err
 	}
 	s.yield(ExportBegun)
-	snapshot := s.db.NewSnapshot()
-	state, held, err := readState(snapshot, id)
+	e := &Export{store: s, digest: xxhash.New()}
+	e.unpin = s.retryFiles.Pin(func() { e.snapshot = s.db.NewSnapshot() })
+	state, held, err := readState(e.snapshot, id)
 	if !held || err != nil {
-		return nil, errors.Join(err, snapshot.Close())
+		return nil, errors.Join(err, e.Close())
 	}
+	e.State, e.piece, e.left = state, state.Range.Bounds, extentsOf(state.Range.Bounds)
+	return e, nil
+}
+
+// Narrow has a new export sum up only what the replica has within a piece. Its chunks are then not fit for an Import.
+func (e *Export) Narrow(piece keyspace.Bounds) {
+	whole := e.State.Range.Bounds
+	if e.left = nil; !piece.Overlaps(whole) {
+		return
+	}
+	e.piece.First, e.piece.Last = max(piece.First, whole.First), min(piece.Last, whole.Last)
+	e.left = extentsOf(e.piece)
+	for i := range e.left {
+		if sec := section(e.left[i].start[0]); sec.holdsPacks() { // An earlier pack of the stripe may reach into the piece.
+			e.left[i].start = dataKey(nil, sec, whole.Table, max(e.piece.First&^stripeMask, whole.First), nil)
+		}
+	}
+<<<<<<< HEAD
 	return newExport(state, snapshot), nil
 }
 
@@ -42,21 +65,25 @@ func (s *Store) ExportSettled(state State) *Export { return newExport(state, s.d
 
 func newExport(state State, snapshot *pebble.Snapshot) *Export {
 	return &Export{State: state, snapshot: snapshot, left: exportedExtents(state.Range.Bounds), digest: xxhash.New()}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return &Export{State: state, snapshot: snapshot, left: extentsOf(state.Range.Bounds), digest: xxhash.New()}, nil
+=======
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Next returns the next keys and values: at least size bytes, or all the rest.
 func (e *Export) Next(size int) (chunk []byte, err error) {
 	for len(e.left) > 0 && len(chunk) < size && err == nil {
 		finished := true
-		err = walk(e.snapshot, e.left[0], func(key, value []byte) bool {
+		walked := e.store.walkData(e.snapshot, e.left[0], func(key, value []byte) bool {
 			if finished = len(chunk) < size; finished {
-				chunk = e.add(chunk, key, value)
+				chunk, err = e.add(chunk, key, value)
 			} else {
 				e.left[0].start = append([]byte(nil), key...)
 			}
-			return finished
+			return finished && err == nil
 		})
-		if finished {
+		if err = errors.Join(walked, err); finished {
 			e.left = e.left[1:]
 		}
 	}
@@ -64,15 +91,18 @@ func (e *Export) Next(size int) (chunk []byte, err error) {
 	return chunk, err
 }
 
-func (e *Export) add(chunk, key, value []byte) []byte {
-	start := len(chunk)
+func (e *Export) add(chunk, key, value []byte) (_ []byte, err error) {
+	start, isPack := len(chunk), section(key[0]).holdsPacks()
+	if isPack {
+		key, value, err = e.store.loadPack(key, value)
+	}
 	chunk = codec.AppendBytes(codec.AppendBytes(chunk, key), value)
-	if section(key[0]).holdsPacks() {
-		e.contents += sumOfPack(key, value)
+	if isPack {
+		e.contents += sumOfPack(key, value, e.piece)
 	} else {
 		e.contents += xxhash.Sum64(chunk[start:])
 	}
-	return chunk
+	return chunk, err
 }
 
 // Rows yields the replica's rows in order of position and key, whatever Next has returned. Each is lent until the next.
@@ -102,4 +132,7 @@ func (e *Export) Contents() uint64 { return e.contents }
 func (e *Export) Digest() uint64 { return e.digest.Sum64() }
 
 // Close lets the store reclaim what the export has held on to.
-func (e *Export) Close() error { return e.snapshot.Close() }
+func (e *Export) Close() error {
+	e.unpin()
+	return e.snapshot.Close()
+}

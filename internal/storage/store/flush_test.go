@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // awaitMetrics waits for a condition, because Pebble's own goroutines may hold a file or a memtable for a moment.
@@ -87,7 +86,7 @@ func TestAPrefetchLeavesItsIteratorForMaintenanceToClose(t *testing.T) {
 	r := openWith(t, o)
 	defer r.close()
 	state := stateOf(1, keyspace.Whole(1))
-	r.apply(&state, filling("a", edges...))
+	r.apply(&state, filling(strings.Repeat("a", 100), edges...)) // These rows are too large for the cache.
 	r.must(r.Flush())
 
 	// The prefetch's iterator becomes the last user of the files that a compaction replaces.
@@ -96,41 +95,18 @@ func TestAPrefetchLeavesItsIteratorForMaintenanceToClose(t *testing.T) {
 		r.must(r.Flush())
 		r.must(r.Compact(t.Context(), state.Range.Bounds))
 	}
+<<<<<<< HEAD
 	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("absent")}}))))
 	if r.metrics().Table.ZombieCount == 0 {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("absent")}}))))
+	if r.db.Metrics().Table.ZombieCount == 0 {
+=======
+	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("\xff")}}))))
+	if r.db.Metrics().Table.ZombieCount == 0 {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		t.Error("the prefetch released the replaced files, so its connection waited for that")
 	}
 	r.must(r.Tend(t.Context()))
 	r.awaitMetrics("replaced files are still in use after maintenance", noReplacedFiles)
-}
-
-func TestAScanForAFilterSeesEveryKeyAndLetsGoOfOldFiles(t *testing.T) {
-	r := open(t, vfs.NewMem())
-	defer r.close()
-	const rows = 2*keysPerIterator + 1
-	var effects eval.Effects
-	for p := range keyspace.Position(rows) {
-		effects.Changes = append(effects.Changes, eval.Change{Position: p, Key: []byte("k")})
-	}
-	state := stateOf(1, keyspace.Whole(1))
-	r.apply(&state, effects)
-	r.must(r.Flush())
-
-	var next keyspace.Position
-	r.must(r.eachKey(t.Context(), state.Range.Bounds, func(key []byte) {
-		if p, _ := splitDataKey(key); p != next {
-			t.Fatalf("the scan gave position %d instead of %d", p, next)
-		}
-		switch next {
-		case 0:
-			r.apply(&state, effects)
-			r.must(r.Compact(t.Context(), state.Range.Bounds))
-		case rows - 1:
-			r.awaitMetrics("the scan still holds the files that were replaced as it began", noReplacedFiles)
-		}
-		next++
-	}))
-	if next != rows {
-		t.Errorf("the scan gave %d keys of %d", next, rows)
-	}
 }

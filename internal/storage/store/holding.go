@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // A holding is what the store has in memory for one replica. A replica that has
@@ -20,7 +18,7 @@ type holding struct {
 	life   uint64 // It changes whenever the data is replaced, and so empties the cache.
 
 	// Either may be nil. The first is filling, and the second on its way to the tree. A change in the first hides
-	// one to the same key in the second, and both hide the row cache, the Bloom filter and the tree. The second is
+	// one to the same key in the second, and both hide the row cache, the Bloom filters and the tree. The second is
 	// released only after those three show all that it holds.
 	buffers writeBuffers
 
@@ -29,17 +27,6 @@ type holding struct {
 
 	// The tree has no backlog entry of this replica below this clock. It is guarded by the store's writing.
 	backlogStart kv.Timestamp
-
-	// Every key that the tree has is in filter or in file, unless filter is nil. The two are replaced together.
-	filter   filter
-	file     *filterFile
-	building filter // Guarded by the store's writing.
-	keys     int    // About how many keys a filter has to hold.
-	idle     int    // Calls of Tend since the last lookup.
-	counted  int    // How many keys it had when they were last counted.
-
-	// wasted counts the lookups that a new filter would have saved, whether this replica made them or its leader.
-	wasted atomic.Int64
 }
 
 // writeBuffers are a replica's, by these indexes.
@@ -81,25 +68,21 @@ func (hs *holdings) add(h *holding) {
 	*hs = slices.Insert(*hs, i, h)
 }
 
-// change returns a key's latest change that is in a buffer, or nil.
-func (h *holding) change(hash uint64, p keyspace.Position, key []byte) *eval.Change {
-	return h.buffers.change(hash, p, key)
-}
-
-func (buffers writeBuffers) change(hash uint64, p keyspace.Position, key []byte) *eval.Change {
+// find returns the buffer that has a key's latest change, or nil, and that change.
+func (buffers writeBuffers) find(hash uint64, p keyspace.Position, key []byte) (*buffer, item) {
 	for _, b := range buffers {
 		if b != nil {
-			if c := b.findChange(hash, p, key); c != nil {
-				return c
+			if it := b.findChange(hash, p, key); it != nil {
+				return b, *it
 			}
 		}
 	}
-	return nil
+	return nil, item{}
 }
 
 // assertFollows panics unless an update is for this replica, comes after what its buffers hold, and writes only within
 // its bounds. A key outside them would be hidden from reads, which look in the buffers of the key's own replica.
-func (h *holding) assertFollows(u *Update, entries []eval.Effects) {
+func (h *holding) assertFollows(u *Update, entries []parsedEntry) {
 	if h.id != u.State.Range.ID {
 		panic(fmt.Sprintf("store: an update for range %d falls within range %d", u.State.Range.ID, h.id))
 	}
@@ -126,13 +109,16 @@ func (s *Store) holdingFor(u *Update) (*holding, error) {
 	if u.Right != nil {
 		bounds.Last = u.Right.Range.Bounds.Last // The effects come before the split.
 	}
+	if u.Absorbed != nil {
+		bounds.Last = u.Absorbed.Bounds.First - 1 // They come before a merge too.
+	}
 	if u.Discarded != nil {
 		bounds.Last = u.Discarded.Last
 	}
 	stored, _, err := readState(s.db, u.State.Range.ID)
 	s.lives++
-	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, records: records{newest: slices.Max(stored.Meta.Window.Newest[:])}}
-	h.idle = maxIdle + 1
+	newest := slices.Max(stored.Meta.Window.Newest[:])
+	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, records: records{newest: newest, found: newest}}
 	s.holdings.add(h)
 	return h, err
 }

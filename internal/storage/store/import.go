@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 
@@ -37,6 +36,8 @@ type Import struct {
 	paths  []string
 	digest *xxhash.Digest
 
+	isPiece bool // See pieces.go.
+
 	category vfs.DiskWriteCategory // Of the next file. It is stagingCategory until Install, which cannot be given up.
 }
 
@@ -53,7 +54,7 @@ func (im *Import) Add(chunk []byte) error {
 	im.digest.Write(chunk)
 	for r := codec.NewReader(chunk); r.More(); {
 		key, value := r.Bytes(), r.Bytes()
-		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize {
+		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize || section(key[0]).holdsSortedPacks() {
 			return ErrBadImport
 		}
 		if err := im.advanceTo(key); err != nil {
@@ -133,6 +134,13 @@ func (im *Import) Finish(digest uint64) error {
 			return err
 		}
 	}
+	if im.isPiece {
+		return nil
+	}
+	return im.writeState()
+}
+
+func (im *Import) writeState() error {
 	if err := im.openFile(); err != nil {
 		return err
 	}
@@ -162,14 +170,23 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 		return err
 	}
 	im.store.writing.Lock()
+	defer im.store.writing.Unlock()
 	im.store.forget(replaces)
 	im.store.forget(im.state.Range.Bounds)
-	im.store.writing.Unlock()
+	im.store.packsDeleted.Store(true)
 	im.store.yield(ReplicaDropped)
+<<<<<<< HEAD
 	err := classify(im.store.db.Ingest(context.Background(), im.paths))
 	im.store.noteErased(replaces)
 	im.store.yield(SnapshotAdded)
 	return errors.Join(err, im.store.changed())
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	err := classify(im.store.db.Ingest(context.Background(), im.paths))
+	im.store.yield(SnapshotAdded)
+	return errors.Join(err, im.store.changed())
+=======
+	return im.store.ingest(im.paths, SnapshotAdded)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Discard deletes the files of an import that will not be installed.

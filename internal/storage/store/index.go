@@ -1,6 +1,10 @@
 package store
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/cellstone/cellstone/internal/storage/store/cpucache"
+)
 
 // An index finds the items of a list by their hashes. It uses open addressing in flat arrays, because a Go map took
 // three cache misses for a lookup, and that was a fifth of the event loop's time.
@@ -39,6 +43,13 @@ func (x *index) candidates(hash uint64) iter.Seq[int] {
 				return
 			}
 		}
+	}
+}
+
+// prefetch starts to fetch a hash's slot.
+func (x *index) prefetch(hash uint64) {
+	if shard := &x.shards[hash%indexShards]; shard.count > 0 {
+		cpucache.Prefetch(&shard.slots[shard.home(hash)])
 	}
 }
 

@@ -30,13 +30,13 @@ const (
 	ReplicaDropped  Point = "replica dropped"  // Memory has nothing of a replica. Pebble still has its old data.
 	SnapshotAdded   Point = "snapshot added"   // Pebble has a snapshot, and long-lived iterators do not show it yet.
 	ExportBegun     Point = "export begun"     // An export has flushed its replica's buffers, and has read nothing.
-	FilterSized     Point = "filter sized"     // The keys for a Bloom filter have been counted.
-	FilterBegun     Point = "filter begun"     // Flushes now add to the new filter, which is still empty.
-	FilterFilled    Point = "filter filled"    // The new filter has every key, and is not yet in use.
+	MemtableFlushed Point = "memtable flushed" // Tables have what was in the memtable. The filters do not know them yet.
 	PrefetchBegun   Point = "prefetch begun"   // A prefetch has borrowed an iterator, and has read nothing.
 	PrefetchRead    Point = "prefetch read"    // A prefetch has read its rows, and has not cached them.
 	PartCompacted   Point = "part compacted"   // A compaction has finished one section of its range.
 	BuffersRead     Point = "buffers read"     // An ordered read has copied from the buffers, and will read Pebble.
+
+	RetryFilesCounted Point = "retry files counted" // A collection knows which are unused, and has deleted none.
 )
 
 // goroutines is the Interleaver of a real node.

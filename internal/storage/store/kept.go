@@ -23,11 +23,11 @@ func (h *holding) dropsKept() bool {
 	return slices.ContainsFunc(h.buffers[:], func(b *buffer) bool { return b != nil && b.dropped })
 }
 
-func (h *holding) keptIn(from *eval.Change, last keyspace.Position) iter.Seq[*eval.Change] {
-	return func(yield func(*eval.Change) bool) {
+func (h *holding) keptIn(from *eval.Change, last keyspace.Position) iter.Seq[eval.Change] {
+	return func(yield func(eval.Change) bool) {
 		for _, b := range h.buffers {
 			for i := 0; b != nil && i < len(b.kept); i++ {
-				if c := &b.kept[i]; c.Position <= last && compareChanges(c, from) >= 0 && !yield(c) {
+				if c := &b.kept[i]; c.Position <= last && compareChanges(c, from) >= 0 && !yield(*c) {
 					return
 				}
 			}

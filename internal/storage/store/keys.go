@@ -16,26 +16,32 @@ import (
 //	sectionApplied     range            → index, term, eval.Meta
 //	sectionRange       range            → cell.Range as JSON; alone, it is a tombstone
 //	sectionWhole                        → nothing; see Store.MarkWhole
+//	sectionIDRuns      file             → a run of package idindex
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
 //	sectionKept        table, position, key → eval.Row, as it was at the range's eval.Cut
+//	sectionFeedHeads   table, position, key → nothing; the row is the head of a log of the change feed
 //	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
 //	sectionPacks + n   table, first position, … → those of dated IDs; see pack
+//	sectionSortedPacks + n  table, first position, … → more of undated IDs; see sortedPack
 //	sectionBacklog      table, first position, clock → eval.Effects
 //
 // Data keys name no range, so a split moves nothing. It only copies the backlog, and cuts a few packs.
 type section byte
 
 const (
-	sectionApplied  section = 0x01
-	sectionRange    section = 0x02
-	sectionWhole    section = 0x03
-	sectionRows     section = 0x10
-	sectionExpiries section = 0x11
-	sectionKept     section = 0x12
-	sectionRetries  section = 0x20
-	sectionPacks    section = 0x28
-	sectionBacklog  section = 0x30
+	sectionApplied     section = 0x01
+	sectionRange       section = 0x02
+	sectionWhole       section = 0x03
+	sectionIDRuns      section = 0x04
+	sectionRows        section = 0x10
+	sectionExpiries    section = 0x11
+	sectionKept        section = 0x12
+	sectionFeedHeads   section = 0x13
+	sectionRetries     section = 0x20
+	sectionPacks       section = 0x28
+	sectionSortedPacks section = 0x2b
+	sectionBacklog     section = 0x30
 )
 
 const dataPrefixSize = 1 + 4 + 8
@@ -46,6 +52,14 @@ func packSection(slot int) section { return sectionPacks + section(slot) }
 
 func (s section) holdsPacks() bool { return sectionPacks <= s && s < sectionPacks+eval.Slots }
 
+func sortedPackSection(slot int) section { return sectionSortedPacks + section(slot) }
+
+func (s section) holdsRetries() bool { return sectionRetries <= s && s < sectionRetries+eval.Slots }
+
+func (s section) holdsSortedPacks() bool {
+	return sectionSortedPacks <= s && s < sectionSortedPacks+eval.Slots
+}
+
 func rangeKey(s section, id cell.RangeID) []byte { return codec.AppendWord([]byte{byte(s)}, id) }
 
 func dataKey(b []byte, s section, table keyspace.TableID, p keyspace.Position, key []byte) []byte {
@@ -55,6 +69,10 @@ func dataKey(b []byte, s section, table keyspace.TableID, p keyspace.Position, k
 
 func retryKey(b []byte, slot int, table keyspace.TableID, p keyspace.Position, id kv.RequestID) []byte {
 	return kv.AppendRequestID(dataKey(b, retrySection(slot), table, p, nil), id)
+}
+
+func tableOf(dataKey []byte) keyspace.TableID {
+	return keyspace.TableID(binary.BigEndian.Uint32(dataKey[1:]))
 }
 
 func splitDataKey(key []byte) (keyspace.Position, []byte) {
@@ -77,6 +95,7 @@ func extentOf(s section, b keyspace.Bounds) extent {
 
 // extentsOf returns all the data within bounds, in key order.
 func extentsOf(b keyspace.Bounds) []extent {
+<<<<<<< HEAD
 	return append(extentsBeforeBacklog(b), extentOf(sectionBacklog, b))
 }
 
@@ -92,6 +111,20 @@ func extentsBeforeBacklog(b keyspace.Bounds) []extent {
 	}
 	for slot := range eval.Slots {
 		extents = append(extents, extentOf(packSection(slot), b))
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b)}
+	for slot := range eval.Slots {
+		extents = append(extents, extentOf(retrySection(slot), b))
+	}
+	for slot := range eval.Slots {
+		extents = append(extents, extentOf(packSection(slot), b))
+=======
+	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b), extentOf(sectionFeedHeads, b)}
+	for _, first := range [...]section{sectionRetries, sectionPacks, sectionSortedPacks} {
+		for slot := range section(eval.Slots) {
+			extents = append(extents, extentOf(first+slot, b))
+		}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	return extents
 }

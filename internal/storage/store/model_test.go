@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -27,6 +28,7 @@ type model struct {
 
 	rows    map[keyspace.Position]eval.Row
 	records map[recordName]int // To its slot.
+	reused  map[recordName]int // How often an undated ID has been given another record.
 	issued  []recordName
 	backlog map[cell.RangeID][]kv.Timestamp
 }
@@ -36,7 +38,10 @@ type recordName struct {
 	id       kv.RequestID
 }
 
-func (n recordName) record() []byte { return fmt.Appendf(nil, "%3000d", n.id.Seq) } // A few fill a pack.
+// record returns the latest record of an ID. A few of the larger ones fill a pack.
+func (m *model) record(n recordName) []byte {
+	return fmt.Appendf(nil, "%*d %d", min(n.id.Seq%3, 1)*3000, n.id.Seq, m.reused[n])
+}
 
 // places are in and beside a few stripes.
 var places = []keyspace.Position{0, 1, 2, stripeMask, stripeMask + 1, stripeMask + 2, 9 * stripeMask, math.MaxUint64 - 1, math.MaxUint64}
@@ -47,17 +52,19 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{
 			states: []State{stateOf(1, keyspace.Whole(1))},
-			rows:   map[keyspace.Position]eval.Row{}, records: map[recordName]int{}, backlog: map[cell.RangeID][]kv.Timestamp{},
+			rows:   map[keyspace.Position]eval.Row{}, records: map[recordName]int{}, reused: map[recordName]int{},
+			backlog: map[cell.RangeID][]kv.Timestamp{},
 		}
 		for i := range m.nodes {
 			m.disks[i] = vfs.NewMem()
-			m.nodes[i] = open(t, m.disks[i])
+			m.nodes[i] = [...]func(rapid.TB, vfs.FS) rig{open, openInBulk}[i](t, m.disks[i])
 			defer func() { m.nodes[i].close() }()
 		}
 		m.apply(Update{State: m.states[0], Reshaped: true})
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write more": m.write, "and more": m.write, "split": m.split, "spill": m.spill,
-			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.consistencyCheck, "prefetch": m.prefetch, "filter": m.filter, "": m.read,
+			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.consistencyCheck, "prefetch": m.prefetch, "filter": m.filter,
+			"collect": m.collect, "spill both": m.spillBoth, "": m.read,
 		})
 	})
 }
@@ -114,13 +121,23 @@ func (m *model) change(t *rapid.T, e *eval.Effects, p keyspace.Position) {
 }
 
 func (m *model) remember(t *rapid.T, e *eval.Effects, name recordName) {
-	if !seldom(t, "undated") {
-		name.id.Born = m.clock + kv.Timestamp(rapid.IntRange(0, 3).Draw(t, "skew"))
-	}
 	window := &e.Meta.Window
+	if rapid.Bool().Draw(t, "dated") {
+		name.id.Born = m.clock + kv.Timestamp(rapid.IntRange(0, 3).Draw(t, "skew"))
+	} else {
+		name.id.Session = rapid.SampledFrom([]uint64{0, 1, 1 << 40, math.MaxUint64, name.id.Seq * 0x9e3779b97f4a7c15}).Draw(t, "session")
+	}
+	reusable := slices.IndexFunc(m.issued, func(old recordName) bool {
+		slot, kept := m.records[old]
+		return kept && slot == window.Slot && old.position == name.position && !old.id.Dated()
+	})
+	if reusable >= 0 && seldom(t, "reuse") { // A standby can get two records for an ID, and must keep the later.
+		name = m.issued[reusable]
+		m.reused[name]++
+	}
 	window.Newest[window.Slot], m.records[name] = max(window.Newest[window.Slot], name.id.Born), window.Slot
 	m.issued = append(m.issued, name)
-	retry := eval.Retry{Position: name.position, ID: name.id, Record: name.record()}
+	retry := eval.Retry{Position: name.position, ID: name.id, Record: m.record(name)}
 	if e.Retries = append(e.Retries, retry); seldom(t, "twice") {
 		e.Retries = append(e.Retries, retry)
 	}
@@ -142,6 +159,18 @@ func (m *model) split(t *rapid.T) {
 
 func (m *model) spill(t *rapid.T) { n := m.nodes[anyNode(t)]; n.must(n.Spill()) }
 
+func (m *model) spillBoth(t *rapid.T) {
+	m.write(t)
+	for _, n := range m.nodes {
+		n.must(n.Spill())
+	}
+}
+
+func (m *model) collect(t *rapid.T) {
+	n := m.nodes[anyNode(t)]
+	n.must(n.CollectRetryFiles(context.Background()))
+}
+
 func (m *model) restart(t *rapid.T) {
 	i := anyNode(t)
 	m.nodes[i].must(m.nodes[i].Flush())
@@ -149,7 +178,7 @@ func (m *model) restart(t *rapid.T) {
 		t.Fatalf("after a flush, the buffers are %v full", full)
 	}
 	m.nodes[i].close()
-	m.nodes[i] = open(t, m.disks[i])
+	m.nodes[i] = rapid.SampledFrom([]func(rapid.TB, vfs.FS) rig{open, openInBulk}).Draw(t, "mode")(t, m.disks[i])
 }
 
 // copy leaves one node behind by an entry, and sends it a snapshot.
@@ -174,7 +203,7 @@ func (m *model) read(t *rapid.T) {
 		if len(m.issued) > 0 {
 			name := rapid.SampledFrom(m.issued).Draw(t, "record")
 			record, found, err := n.Retry(1, name.position, name.id)
-			if _, kept := m.records[name]; err != nil || found != kept || found && !slices.Equal(record, name.record()) {
+			if _, kept := m.records[name]; err != nil || found != kept || found && !slices.Equal(record, m.record(name)) {
 				t.Fatalf("%v has %d bytes, %v", name, len(record), err)
 			}
 		}
@@ -197,6 +226,10 @@ func (m *model) prefetch(t *rapid.T) {
 	misses := n.Misses(func(yield func(Key) bool) {
 		for _, p := range places {
 			yield(Key{Table: 1, Position: p, Key: theKey})
+			yield(Key{Table: 1, Position: p, Scan: &kv.Op{Kind: kv.Scan, Limit: 5}})
+		}
+		for _, name := range m.issued {
+			yield(Key{Table: 1, Position: name.position, ID: name.id})
 		}
 	})
 	m.write(t)
@@ -205,16 +238,12 @@ func (m *model) prefetch(t *rapid.T) {
 	n.must(n.Spill())
 }
 
-// filter builds one while another goroutine writes and spills.
 func (m *model) filter(t *rapid.T) {
-	n, bounds := m.nodes[anyNode(t)], m.anyRange(t).Range.Bounds
-	if h := n.holdings.at(1, bounds.First); h != nil {
-		built := make(chan error)
-		go func() { built <- n.buildFilter(context.Background(), h, bounds, math.MaxInt, 0) }()
-		defer func() { n.must(<-built) }()
-		m.write(t)
-		n.must(n.Spill())
-	}
+	n, loaded := m.nodes[anyNode(t)], make(chan error)
+	go func() { loaded <- n.LoadFilters(context.Background()) }()
+	defer func() { n.must(<-loaded) }()
+	m.write(t)
+	n.must(n.Spill())
 }
 
 func (m *model) scan(t *rapid.T) {
@@ -252,7 +281,8 @@ func (m *model) seed(t *rapid.T) {
 	}
 	got, want := map[recordName]bool{}, map[recordName]bool{}
 	for _, r := range all.Retries {
-		got[recordName{r.Position, r.ID}] = true
+		name := recordName{r.Position, r.ID}
+		got[name] = slices.Equal(r.Record, m.record(name))
 	}
 	for name := range m.records {
 		if bounds.Contains(1, name.position) {
@@ -264,7 +294,26 @@ func (m *model) seed(t *rapid.T) {
 	}
 }
 
+// checkPieces checks that the sums of a range's two pieces, each from any node, make that of the whole.
+func (m *model) checkPieces(t *rapid.T) {
+	id, sum := m.anyRange(t).Range.ID, uint64(0)
+	left, right := keyspace.Whole(1).SplitAt(rapid.SampledFrom(places[1:]).Draw(t, "at"))
+	for _, piece := range []keyspace.Bounds{left, right} {
+		n := m.nodes[anyNode(t)]
+		export, err := n.Export(id)
+		n.must(err)
+		export.Narrow(piece)
+		_, err = export.Next(math.MaxInt)
+		n.must(errors.Join(err, export.Close()))
+		sum += export.Contents()
+	}
+	if sum != m.nodes[0].contents(id) {
+		t.Fatalf("the pieces of range %d do not add up to it", id)
+	}
+}
+
 func (m *model) consistencyCheck(t *rapid.T) {
+	m.checkPieces(t)
 	id := m.anyRange(t).Range.ID
 	if m.nodes[0].contents(id) != m.nodes[1].contents(id) {
 		t.Fatal("the replicas differ")

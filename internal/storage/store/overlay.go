@@ -97,11 +97,11 @@ func (s *Store) bufferedValue(buffers writeBuffers, dataKey []byte) (value []byt
 	p, key := splitDataKey(dataKey)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	latest := buffers.change(hashOf(p, key), p, key)
-	if latest == nil {
+	b, latest := buffers.find(hashOf(p, key), p, key)
+	if b == nil {
 		return nil, false
 	}
-	return valueIn(sec, latest), true
+	return valueIn(sec, new(b.changeOf(latest))), true
 }
 
 func merge(over []pair, under iter.Seq2[pair, error]) iter.Seq2[pair, error] {
@@ -133,7 +133,7 @@ func (s *Store) overlay(bounds keyspace.Bounds, e extent) (over []pair, end []by
 	}
 	var from eval.Change
 	from.Position, from.Key = splitDataKey(e.start)
-	for _, c := range lowest(h.changesIn(sec, &from, bounds.Last), overlaySize+1) {
+	for _, c := range lowest(h.changesIn(sec, &from, &bounds.Last), overlaySize+1, &bounds.Last) {
 		over = append(over, pair{key: dataKey(nil, sec, bounds.Table, c.Position, c.Key), value: valueIn(sec, c)})
 	}
 	h.scanned = h.scanned || len(over) > 0
@@ -163,21 +163,25 @@ func valueIn(sec section, c *eval.Change) []byte {
 
 // changesIn yields, in no order, the changes that leave a key in a section, from a place up to a last position.
 // Each is its key's latest in either buffer. The caller has s.mu.
-func (h *holding) changesIn(sec section, from *eval.Change, last keyspace.Position) iter.Seq[*eval.Change] {
+func (h *holding) changesIn(sec section, from *eval.Change, last *keyspace.Position) iter.Seq[eval.Change] {
 	if sec == sectionKept {
-		return h.keptIn(from, last)
+		return h.keptIn(from, *last)
 	}
-	return func(yield func(*eval.Change) bool) {
+	return func(yield func(eval.Change) bool) {
 		for which, b := range h.buffers {
 			if b == nil || sec == sectionExpiries && !b.expiring {
 				continue
 			}
-			for _, c := range b.changes.all() {
-				if c.Position < from.Position || c.Position > last || compareChanges(c, from) < 0 || !affects(c, sec) {
+			for _, it := range b.changes.all() {
+				if it.position < from.Position || it.position > *last || !it.affects(sec) {
+					continue
+				}
+				c := b.changeOf(*it)
+				if compareChanges(&c, from) < 0 {
 					continue
 				}
 				h.scanned = true // Deletions are worth a spill too.
-				if !isIn(sec, c) || which == spilling && h.change(hashOf(c.Position, c.Key), c.Position, c.Key) != c {
+				if !isIn(sec, &c) || which == spilling && h.buffers[active].has(&c) {
 					continue
 				}
 				if !yield(c) {
@@ -188,22 +192,27 @@ func (h *holding) changesIn(sec section, from *eval.Change, last keyspace.Positi
 	}
 }
 
-// affects reports whether flushing a change writes or deletes a key in a section. Every change affects the rows. It
-// affects the expiry index only if its row has an expiry, or replaces a row that had one.
-func affects(c *eval.Change, sec section) bool {
-	return sec != sectionExpiries || c.WasExpiring || c.Row.Expires != 0
+// has reports whether a buffer, which may be nil, has a change to the same key.
+func (b *buffer) has(c *eval.Change) bool {
+	return b != nil && b.findChange(hashOf(c.Position, c.Key), c.Position, c.Key) != nil
 }
 
-// lowest returns the first n changes in order, and sorts few of the rest.
-func lowest(changes iter.Seq[*eval.Change], n int) (kept []*eval.Change) {
+// affects reports whether flushing a change writes or deletes a key in a section. Every change affects the rows. It
+// affects the expiry index only if its row has an expiry, or replaces a row that had one.
+func (it item) affects(sec section) bool { return sec != sectionExpiries || it.offset&itemFlags != 0 }
+
+// lowest returns the first n changes in order, and sorts few of the rest. It lowers last as it goes, so that few of the
+// rest need be decoded either.
+func lowest(changes iter.Seq[eval.Change], n int, last *keyspace.Position) (kept []*eval.Change) {
 	var limit *eval.Change
 	for c := range changes {
-		if limit != nil && compareChanges(c, limit) > 0 {
+		if limit != nil && compareChanges(&c, limit) > 0 {
 			continue
 		}
-		if kept = append(kept, c); len(kept) == 2*n {
+		if kept = append(kept, new(c)); len(kept) == 2*n {
 			slices.SortFunc(kept, compareChanges)
 			kept, limit = kept[:n], kept[n-1]
+			*last = limit.Position
 		}
 	}
 	slices.SortFunc(kept, compareChanges)

@@ -19,7 +19,7 @@ import (
 // Nearly every write leaves a retry record, and hardly any is ever read. So those
 // of dated IDs go into the tree a hundred or so to a key. A pack is the records of
 // one spill within one stripe of positions, and its key says which positions and
-// births it may hold. No pack reaches out of its range.
+// births it may hold. No pack reaches out of its range. Its records are the key's value, or are in a retry file.
 //
 // Replicas spill at different moments, so their packs differ, though not their records.
 type pack struct {
@@ -41,7 +41,7 @@ func stripeOf(table keyspace.TableID, p keyspace.Position) keyspace.Bounds {
 }
 
 func parsePack(key []byte) (pack, error) {
-	if len(key) != packKeySize {
+	if len(key) < packKeySize {
 		return pack{}, corrupt(errors.New("a pack's key is of the wrong size"))
 	}
 	first, rest := splitDataKey(key)
@@ -53,23 +53,42 @@ func parsePack(key []byte) (pack, error) {
 func ordered(t kv.Timestamp) uint64  { return uint64(t) ^ 1<<63 }
 func unsigned(w uint64) kv.Timestamp { return kv.Timestamp(w ^ 1<<63) }
 
-// writePacks writes records of one slot, which are in order of position.
-func (s *Store) writePacks(batch *pebble.Batch, slot int, table keyspace.TableID, records []*eval.Retry) {
-	for len(records) > 0 {
-		first := records[0]
-		p, n := pack{first: first.Position, oldest: first.ID.Born, newest: first.ID.Born}, 0
-		for s.value = s.value[:0]; n < len(records) && records[n].Position <= p.first|stripeMask && len(s.value) < packSize; n++ {
-			r := records[n]
-			p.last, p.oldest, p.newest = r.Position, min(p.oldest, r.ID.Born), max(p.newest, r.ID.Born)
-			s.value = eval.AppendRetry(s.value, r)
-		}
-		s.key = dataKey(s.key[:0], packSection(slot), table, p.first, nil)
-		for _, word := range [...]uint64{ordered(p.newest), ordered(p.oldest), uint64(p.last), s.packName()} {
-			s.key = codec.AppendWord(s.key, word)
-		}
-		batch.Set(s.key, s.value, nil)
-		records = records[n:]
+// A packer writes the records of one slot, which it is given in order of position. It uses the store's scratch.
+type packer struct {
+	store *Store
+	batch *pebble.Batch
+	slot  int
+	table keyspace.TableID
+
+	open bool
+	pack
+}
+
+func (p *packer) add(r eval.Retry) {
+	s := p.store
+	if !p.open || r.Position > p.first|stripeMask || len(s.value) >= packSize {
+		p.finish()
+		p.open, p.pack, s.value = true, pack{first: r.Position, oldest: r.ID.Born, newest: r.ID.Born}, s.value[:0]
 	}
+	p.last, p.oldest, p.newest = r.Position, min(p.oldest, r.ID.Born), max(p.newest, r.ID.Born)
+	s.value = eval.AppendRetry(s.value, &r)
+}
+
+// finish writes the open pack, if there is one.
+func (p *packer) finish() {
+	if !p.open {
+		return
+	}
+	s := p.store
+	s.key = dataKey(s.key[:0], packSection(p.slot), p.table, p.first, nil)
+	for _, word := range [...]uint64{ordered(p.newest), ordered(p.oldest), uint64(p.last), s.packName()} {
+		s.key = codec.AppendWord(s.key, word)
+	}
+	if s.filing != nil {
+		s.key, s.value = s.filing.Add(s.value).Append(s.key), s.value[:0]
+	}
+	p.batch.Set(s.key, s.value, nil)
+	p.open = false
 }
 
 // packName tells apart packs whose keys would be equal. A backfilled standby can get
@@ -125,24 +144,27 @@ func visitPacks(it *pebble.Iterator, slot int, bounds keyspace.Bounds, since kv.
 	return classify(errors.Join(err, it.Error()))
 }
 
-func unpackAt(it *pebble.Iterator, visit func(eval.Retry)) error {
+func (s *Store) unpackAt(it *pebble.Iterator, visit func(eval.Retry)) error {
 	value, err := it.ValueAndErr()
+	if err == nil {
+		_, value, err = s.loadPack(it.Key(), value)
+	}
 	if err != nil {
 		return err
 	}
 	return unpack(value, visit)
 }
 
-func (s *Store) packedRetry(slot int, table keyspace.TableID, at keyspace.Position, id kv.RequestID) (record []byte, found bool, err error) {
+func (k *seeker) packedRetry(s *Store, slot int, table keyspace.TableID, at keyspace.Position, id kv.RequestID) (record []byte, found bool, err error) {
 	stripe := stripeOf(table, at)
 	stripe.Last = at
-	packs, err := s.seeker.packsOf(s.db, slot)
+	packs, err := k.packsOf(s.db, packSection(slot))
 	if err != nil {
 		return nil, false, err
 	}
 	err = visitPacks(packs, slot, stripe, id.Born, func(p pack, it *pebble.Iterator) (_ bool, err error) {
 		if p.oldest <= id.Born && at <= p.last {
-			err = unpackAt(it, func(r eval.Retry) {
+			err = s.unpackAt(it, func(r eval.Retry) {
 				if r.Position == at && r.ID == id {
 					record, found = bytes.Clone(r.Record), true
 				}
@@ -151,7 +173,7 @@ func (s *Store) packedRetry(slot int, table keyspace.TableID, at keyspace.Positi
 		return !found, err
 	})
 	if err != nil {
-		return nil, false, errors.Join(err, classify(s.seeker.close()))
+		return nil, false, errors.Join(err, classify(k.close()))
 	}
 	return record, found, nil
 }
@@ -166,18 +188,19 @@ func (s *Store) cutPacks(batch *pebble.Batch, left keyspace.Bounds) error {
 				return true, nil
 			}
 			var kept []byte
-			var moved []*eval.Retry
-			err := unpackAt(it, func(r eval.Retry) {
+			moved := packer{store: s, batch: batch, slot: slot, table: left.Table}
+			err := s.unpackAt(it, func(r eval.Retry) {
 				if r.Position > left.Last {
-					moved = append(moved, &r)
+					moved.add(r)
 				} else {
 					kept = eval.AppendRetry(kept, &r)
 				}
 			})
-			s.writePacks(batch, slot, left.Table, moved)
-			return true, errors.Join(err, batch.Set(it.Key(), kept, nil)) // Its key may claim too much.
+			moved.finish()
+			batch.Delete(it.Key(), nil)
+			return true, errors.Join(err, batch.Set(it.Key()[:packKeySize], kept, nil)) // Its key may claim too much.
 		})
-		if err != nil {
+		if err := errors.Join(err, cutSortedPacks(batch, slot, stripe)); err != nil {
 			return err
 		}
 	}
@@ -225,7 +248,7 @@ func parseRecordKey(b []byte) recordKey {
 
 // stripeRecords returns the stripe's records within bounds whose keys are in [since, until). It chooses until so that
 // only the last record takes them past size. That is the same page on any replica, however it has packed them.
-func stripeRecords(
+func (s *Store) stripeRecords(
 	it *pebble.Iterator, slot int, bounds keyspace.Bounds, since recordKey, size int,
 ) (records []eval.Retry, until recordKey, err error) {
 	type found struct {
@@ -245,7 +268,7 @@ func stripeRecords(
 		if !it.SeekGE(packs[i].key) { // It saw that key, so only an error can hide it.
 			return nil, until, classify(it.Error())
 		}
-		err = classify(unpackAt(it, func(r eval.Retry) {
+		err = classify(s.unpackAt(it, func(r eval.Retry) {
 			key := keyOfRecord(r)
 			if key.compare(since) >= 0 && key.compare(until) < 0 && bounds.Contains(bounds.Table, r.Position) {
 				r.Record = bytes.Clone(r.Record)
@@ -280,11 +303,13 @@ func earliest(records []eval.Retry, until recordKey, size int) ([]eval.Retry, re
 func recordSize(r eval.Retry) int { return len(r.Record) + 32 }
 
 // sumOfPack is the same for the same records, however they are packed.
-func sumOfPack(key, value []byte) (sum uint64) {
+func sumOfPack(key, value []byte, within keyspace.Bounds) (sum uint64) {
 	var scratch []byte
 	if unpack(value, func(r eval.Retry) {
-		scratch = eval.AppendRetry(append(scratch[:0], key[0]), &r)
-		sum += xxhash.Sum64(scratch)
+		if within.Contains(within.Table, r.Position) {
+			scratch = eval.AppendRetry(append(scratch[:0], key[0]), &r)
+			sum += xxhash.Sum64(scratch)
+		}
 	}) != nil {
 		return xxhash.Sum64(value) // No sound replica will agree.
 	}

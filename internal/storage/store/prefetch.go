@@ -2,31 +2,35 @@ package store
 
 import (
 	"errors"
-	"iter"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// A Key names a row.
+// A Key names a row, a retry record, or the page of a scan.
 type Key struct {
 	Table    keyspace.TableID
 	Position keyspace.Position
 	Key      []byte
+	ID       kv.RequestID // If it is not zero, this is the record of that ID.
+	Scan     *kv.Op
 
 	Request int // The caller's own number for whatever needs the row.
 }
 
-// A Miss is a row that only the tree can answer for.
+// A Miss is a Key that only the tree can answer for.
 type Miss struct {
 	Request int // That of its Key.
 
-	key     Key
-	name    counterName
-	holding *holding
-
-	hasFile bool // Its replica had a filterFile.
+	key  Key
+	name counterName
 }
+
+// IsScan reports whether the miss is a whole page.
+func (m *Miss) IsScan() bool { return m.key.Scan != nil }
+
+func (m *Miss) isRow() bool { return !m.IsScan() && m.key.ID.IsZero() }
 
 // fetched holds what the tree said about rows that are too large for the cache, or
 // absent, from a Fetch until the Row that it was made for.
@@ -38,26 +42,22 @@ type fetched struct {
 type fetchedRow struct {
 	eval.Row
 	found    bool
-	filtered bool // A filterFile showed that it is absent, so Pebble was not searched.
+	filtered bool // The filters showed that it is absent, so Pebble was not searched.
 }
 
 // DefaultFetchMemory bounds the rows that wait in fetched, and separately the values that fetches under way have read.
 const DefaultFetchMemory = 16 << 20
 
-// Misses returns the keys for which Row would now have to read the tree.
-func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for k := range keys {
-		if h := s.holdings.at(k.Table, k.Position); h != nil {
-			// The cache comes first here: if it has a row, it does not matter who else does.
-			name := nameOf(h.life, k.Position, k.Key)
-			if !h.lacks(name[0]) && !s.cache.has(name) && h.change(name[0], k.Position, k.Key) == nil {
-				misses = append(misses, Miss{k.Request, k, name, h, h.file != nil})
-			}
-		}
+// warm reads a page or a record, and notes only an absence. The blocks stay in Pebble's cache or the kernel's. If the read
+// fails, either a file has gone meanwhile, or the real read will fail too.
+func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
+	if key := m.key; key.Scan != nil && key.Scan.Feed {
+		k.warmFeed(s, key)
+	} else if key.Scan != nil {
+		eval.RehearseScan(treeRows{s}, key.Table, key.Position, key.Scan)
+	} else if _, found, err := k.retry(s, key, [eval.Slots]bool{}); !found && err == nil {
+		s.absent.add(m.name, commits)
 	}
-	return misses
 }
 
 // Fetch reads rows ahead of need, on any goroutine, so that the one which runs
@@ -66,6 +66,7 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 // It stops once all the fetches under way hold FetchMemory, because no limit on requests has applied yet. The other rows
 // are read when they are needed, if their requests are admitted.
 func (s *Store) Fetch(misses []Miss) (err error) {
+	err = classify(s.filters.Repair())
 	own, commits := s.borrowSeeker()
 	s.yield(PrefetchBegun)
 	rows := make([]fetchedRow, len(misses))
@@ -76,12 +77,16 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 			misses = misses[:i]
 			break
 		}
+		if !misses[i].isRow() {
+			own.warm(s, &misses[i], commits)
+			continue
+		}
 		// The filters are consulted after the seeker has been borrowed, so they have every key of so many commits.
-		if misses[i].hasFile && s.fileToAsk(&misses[i]).lacksRow(misses[i].key) {
+		if s.lacksRow(misses[i].key, true) {
 			rows[i].filtered = true
 			continue
 		}
-		rows[i].Row, rows[i].found, err = own.row(s.db, misses[i].key)
+		rows[i].Row, rows[i].found, err = own.row(s, misses[i].key)
 		size := int64(len(rows[i].Value))
 		held += size
 		s.fetching.Add(size)
@@ -93,8 +98,11 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 
 	s.prefetching.Lock()
 	for i := 0; i < len(misses) && s.commits == commits; i++ {
+		if !misses[i].isRow() {
+			continue
+		}
 		if !rows[i].found && !rows[i].filtered {
-			misses[i].holding.wasted.Add(1)
+			s.vainSearches.Add(1)
 		}
 		if !s.cache.note(misses[i].name, rows[i].Row, rows[i].found) {
 			s.fetched.put(misses[i].name, rows[i], s.maxFetched)
@@ -167,7 +175,7 @@ func (f *fetched) put(name counterName, row fetchedRow, limit int) {
 	if f.rows == nil || f.size > limit {
 		*f = fetched{rows: map[counterName]fetchedRow{}} // Those left were for requests that never ran.
 	}
-	f.rows[name], f.size = row, f.size+len(row.Value)+itemOverhead
+	f.rows[name], f.size = row, f.size+len(row.Value)+rowOverhead
 }
 
 // takeFetched returns a row that a prefetch has read, and forgets it.
@@ -181,7 +189,7 @@ func (f *fetched) take(name counterName) (fetchedRow, bool) {
 	row, ok := f.rows[name]
 	if ok {
 		delete(f.rows, name)
-		f.size -= len(row.Value) + itemOverhead
+		f.size -= len(row.Value) + rowOverhead
 	}
 	return row, ok
 }

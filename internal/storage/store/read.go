@@ -21,28 +21,29 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	defer s.mu.Unlock() // Nothing may change between reading the tree and caching what it held.
 	h := s.holdings.at(table, p)
 	if h == nil {
-		return s.seeker.row(s.db, Key{Table: table, Position: p, Key: key})
+		return s.seeker.row(s, Key{Table: table, Position: p, Key: key})
 	}
 	name := nameOf(h.life, p, key)
-	if c := h.change(name[0], p, key); c != nil {
+	if b, it := h.buffers.find(name[0], p, key); b != nil {
+		c := b.changeOf(it)
 		return c.Row, !c.Deleted, nil
-	}
-	if h.lacks(name[0]) {
-		return eval.Row{}, false, nil
 	}
 	if row, ok := s.cache.get(name); ok {
 		return row, true, nil
 	}
+	if s.absent.has(name, s.commits) {
+		return eval.Row{}, false, nil
+	}
 	if row, ok := s.takeFetched(name); ok {
 		return row.Row, row.found, nil
 	}
-	if h.fileToAsk(name[0]).lacksRow(Key{Table: table, Position: p, Key: key}) {
+	if s.lacksRow(Key{Table: table, Position: p, Key: key}, true) {
 		return eval.Row{}, false, nil
 	}
-	row, found, err := s.seeker.row(s.db, Key{Table: table, Position: p, Key: key})
+	row, found, err := s.seeker.row(s, Key{Table: table, Position: p, Key: key})
 	s.cache.note(name, row, found)
 	if !found {
-		h.wasted.Add(1)
+		s.vainSearches.Add(1)
 	}
 	return row, found, err
 }
@@ -66,10 +67,26 @@ func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Ke
 }
 
 func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
-	keys := extentOf(sec, bounds)
-	keys.start = append(keys.start, start...)
+	return parsePairs(s.latest(bounds, extentFrom(sec, bounds, start)), parse)
+}
+
+// treeRows reads rows in order without the buffers, and so without the lock that the event loop needs.
+type treeRows struct{ *Store }
+
+func (t treeRows) Within(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
+	return parsePairs(t.pairsUnder(writeBuffers{}, extentFrom(sectionRows, bounds, start), newGapCounter()), eval.ParseRow)
+}
+
+// extentFrom begins at a key of the first position.
+func extentFrom(sec section, bounds keyspace.Bounds, start []byte) extent {
+	e := extentOf(sec, bounds)
+	e.start = append(e.start, start...)
+	return e
+}
+
+func parsePairs(pairs iter.Seq2[pair, error], parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
 	return func(yield func(eval.Keyed, error) bool) {
-		for pair, err := range s.latest(bounds, keys) {
+		for pair, err := range pairs {
 			if err != nil {
 				yield(eval.Keyed{}, err)
 				return
@@ -93,9 +110,14 @@ type pair struct {
 
 // pairs yields a copy of each key in e, with its value.
 func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
+	return copies(func(visit func(key, value []byte) bool) error { return walk(s.db, e, visit) })
+}
+
+// copies yields a copy of each key and value that a walk lends.
+func copies(walk func(visit func(key, value []byte) bool) error) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		wanted := true
-		err := walk(s.db, e, func(key, value []byte) bool {
+		err := walk(func(key, value []byte) bool {
 			wanted = yield(pair{key: bytes.Clone(key), value: bytes.Clone(value)}, nil)
 			return wanted
 		})
@@ -107,14 +129,23 @@ func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
 
 // walk lends each key in e to visit, until it returns false.
 func walk(r pebble.Reader, e extent, visit func(key, value []byte) bool) error {
+	return iterate(r, e, func(it *pebble.Iterator) bool {
+		value, err := it.ValueAndErr()
+		return err == nil && visit(it.Key(), value)
+	})
+}
+
+// walkKeys is walk for a caller that needs no values, which may each take a read of the disk.
+func walkKeys(r pebble.Reader, e extent, visit func(key []byte) bool) error {
+	return iterate(r, e, func(it *pebble.Iterator) bool { return visit(it.Key()) })
+}
+
+func iterate(r pebble.Reader, e extent, visit func(*pebble.Iterator) bool) error {
 	it, err := r.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
 	if err != nil {
 		return classify(err)
 	}
-	for it.First(); it.Valid(); it.Next() {
-		if value, err := it.ValueAndErr(); err != nil || !visit(it.Key(), value) {
-			break
-		}
+	for it.First(); it.Valid() && visit(it); it.Next() {
 	}
 	return classify(it.Close())
 }

@@ -107,7 +107,7 @@ func (r rig) expect(table keyspace.TableID, want ...string) {
 // dump returns every key and value.
 func (r rig) dump() string {
 	var b bytes.Buffer
-	r.must(r.settleAll())
+	r.must(r.Spill())
 	for pair, err := range r.pairs(extent{[]byte{0}, []byte{0xff}}) {
 		r.must(err)
 		fmt.Fprintf(&b, "%x=%q\n", pair.key, pair.value)

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/cpucache"
 )
 
 // A rowCache holds small rows as Pebble has them. It is safe for concurrent use.
@@ -17,16 +18,11 @@ type cacheShard struct {
 	rows counters
 }
 
-const (
-	// With maxCacheShards, a flush holds the lock that a reader wants about one time in a hundred.
-	maxCacheShards = 64
-
-	// A cache that is smaller than minCacheShardSize is not divided.
-	minCacheShardSize = 256 << 10
-)
+// cacheShardSize is small enough that a shard grows in a fraction of a millisecond.
+const cacheShardSize = 512 << 10
 
 func newRowCache(size int64) rowCache {
-	shards := min(1+size/minCacheShardSize, maxCacheShards)
+	shards := 1 + size/cacheShardSize
 	cache := make(rowCache, shards)
 	for i := range cache {
 		cache[i].rows = newCounters(size / shards)
@@ -41,10 +37,18 @@ func (c rowCache) lock(name counterName) *cacheShard {
 	return shard
 }
 
+// prefetch starts to fetch the memory in which a row would be.
+func (c rowCache) prefetch(name counterName) {
+	shard := c.lock(name)
+	sets := shard.rows.sets
+	shard.mu.Unlock()
+	cpucache.Prefetch(setOf(sets, name))
+}
+
 func (c rowCache) has(name counterName) bool {
 	shard := c.lock(name)
 	defer shard.mu.Unlock()
-	return shard.rows.find(name) != nil
+	return shard.rows.has(name)
 }
 
 func (c rowCache) get(name counterName) (eval.Row, bool) {

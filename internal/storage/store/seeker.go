@@ -8,26 +8,28 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
 )
 
 // A seeker looks keys up through one long-lived iterator. Pebble's Get builds a new
-// one each time, and reads a block of the last level even where a filter could say no.
+// one each time.
 //
 // It sees the tree as it was at its first lookup: see Store.changed.
 type seeker struct {
 	iterator *pebble.Iterator
+	search   tablefilter.Search
 	key      []byte
-	packs    [eval.Slots]*pebble.Iterator
+	packs    [2 * eval.Slots]*pebble.Iterator
 }
 
-func (k *seeker) get(db *pebble.DB, sec section, table keyspace.TableID, p keyspace.Position, key []byte) (value []byte, found bool, err error) {
+func (k *seeker) get(s *Store, sec section, table keyspace.TableID, p keyspace.Position, key []byte) (value []byte, found bool, err error) {
 	if k.iterator == nil {
-		if k.iterator, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if k.iterator, err = s.db.NewIter(nil); err != nil {
 			return nil, false, classify(err)
 		}
 	}
 	k.key = dataKey(k.key[:0], sec, table, p, key)
-	if found = k.iterator.SeekPrefixGE(k.key); found {
+	if found = k.search.Seek(s.filters, k.iterator, k.key); found {
 		value, err = k.iterator.ValueAndErr()
 	}
 	if err = errors.Join(err, k.iterator.Error()); err != nil {
@@ -36,8 +38,8 @@ func (k *seeker) get(db *pebble.DB, sec section, table keyspace.TableID, p keysp
 	return bytes.Clone(value), found, nil
 }
 
-func (k *seeker) row(db *pebble.DB, key Key) (eval.Row, bool, error) {
-	value, found, err := k.get(db, sectionRows, key.Table, key.Position, key.Key)
+func (k *seeker) row(s *Store, key Key) (eval.Row, bool, error) {
+	value, found, err := k.get(s, sectionRows, key.Table, key.Position, key.Key)
 	if !found {
 		return eval.Row{}, false, err
 	}
@@ -45,13 +47,14 @@ func (k *seeker) row(db *pebble.DB, key Key) (eval.Row, bool, error) {
 	return row, err == nil, corrupt(err)
 }
 
-// packsOf lends an iterator over all of a slot's packs. After an outage most
+// packsOf lends an iterator over all of a section's packs. After an outage most
 // requests are retries, and each of those is looked for in every slot.
-func (k *seeker) packsOf(db *pebble.DB, slot int) (_ *pebble.Iterator, err error) {
-	if sec := byte(packSection(slot)); k.packs[slot] == nil {
-		k.packs[slot], err = db.NewIter(&pebble.IterOptions{LowerBound: []byte{sec}, UpperBound: []byte{sec + 1}})
+func (k *seeker) packsOf(db *pebble.DB, sec section) (_ *pebble.Iterator, err error) {
+	it := &k.packs[sec-sectionPacks]
+	if *it == nil {
+		*it, err = db.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(sec)}, UpperBound: []byte{byte(sec + 1)}})
 	}
-	return k.packs[slot], classify(err)
+	return *it, classify(err)
 }
 
 func (k *seeker) close() (err error) {

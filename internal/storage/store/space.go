@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
 )
 
 // A compaction frees nothing until it has written all its output. One that waited for space would keep that output, and
@@ -31,7 +33,8 @@ const (
 // Expendable reports whether the store can give a new file up if the disk has no space for it. The output of a blob file's
 // rewrite is not expendable, and is given its space in advance instead.
 func Expendable(_ string, category vfs.DiskWriteCategory) bool {
-	return category == stagingCategory || category == compactionCategory || category == CheckpointCategory
+	return category == stagingCategory || category == compactionCategory || category == CheckpointCategory ||
+		category == retryfile.Category
 }
 
 // IsNoSpace reports whether an expendable file has failed for lack of blocks, inodes or quota.
@@ -108,7 +111,13 @@ func (g *spaceGuard) hasRoom(size uint64) bool {
 	return err != nil || usage.AvailBytes >= g.floor+size
 }
 
+<<<<<<< HEAD
 // check cancels a compaction unless the disk has room for so many bytes.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if err != nil || usage.AvailBytes >= g.floor+size {
+=======
+// check returns errNoRoom unless the disk has room for so many bytes.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 func (g *spaceGuard) check(size uint64) error {
 	if g.hasRoom(size) {
 		return nil

@@ -1,14 +1,13 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -17,32 +16,36 @@ import (
 // Brimful is the Fullness at which the caller must Spill before it applies more.
 const Brimful = 3
 
-// Fullness returns how much of the room for buffers is taken. From 1 on, it is time to Spill.
+// Pressed is the Fullness from which spills count as falling behind.
+const Pressed = 1.5
+
+// SpillDue reports whether it is time to Spill. Large buffers are spilled before they are full, because a change of
+// shape or a consistency check waits for a spill, and every later update waits for that. 32 MiB take about 150 ms.
+//
+// The size differs from store to store, or nodes with the same load would all spill at the same moment.
+func (s *Store) SpillDue() bool {
+	return s.buffered.Load() >= int64(s.spillSize)
+}
+
+// Fullness returns how much of the room for buffers is taken.
 func (s *Store) Fullness() float64 {
 	return float64(s.buffered.Load()) / float64(s.bufferSize)
 }
 
-// Spill moves the largest buffer into the tree. Taking the largest makes buffers
-// take turns, and so lets each grow to twice its share.
-func (s *Store) Spill() error {
-	var largest *holding
-	size := 0
-	s.mu.Lock()
-	for _, h := range s.holdings {
-		if b := h.buffers[active]; b != nil && b.size > size {
-			largest, size = h, b.size
-		}
-	}
-	s.mu.Unlock()
-	return s.spillIf(func(h *holding) bool { return h == largest })
-}
+// defaultBulkSize is where files of its own begin to cost a spill less than Pebble's memtable does, for all their syncs.
+const defaultBulkSize = 2 << 20
+
+// manyUndated is how many undated IDs make a spill of any size write a file. As keys of their own, they would make every
+// later ID dearer for as long as their slot lasts.
+const manyUndated = 128
+
+// Spill moves all the buffers into the tree together, so that they share their files.
+func (s *Store) Spill() error { return s.spillIf(func(*holding) bool { return true }) }
 
 // Settle makes the tree show all that has been applied within some bounds.
 func (s *Store) Settle(bounds keyspace.Bounds) error {
 	return s.spillIf(func(h *holding) bool { return h.bounds.Overlaps(bounds) })
 }
-
-func (s *Store) settleAll() error { return s.spillIf(func(*holding) bool { return true }) }
 
 // spillIf returns once the tree has all that the chosen holdings had in their buffers.
 func (s *Store) spillIf(chosen func(*holding) bool) error {
@@ -54,88 +57,105 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 		}
 	}
 	s.mu.Unlock()
+	if len(due) == 0 {
+		return nil
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.spillWith(due, s.writeFrozen)
+}
+
+// spill commits a holding's buffer, with whatever also adds. It writes no file, and so needs no space on the disk. The
+// caller has s.writing.
+func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
+	return s.spillWith([]*holding{h}, func(all []frozen) error { return s.writeBatch(all, batch, also) })
+}
+
+// frozen is a buffer that is on its way to the tree.
+type frozen struct {
+	*buffer
+	holding *holding
+	bounds  keyspace.Bounds
+}
+
+// spillWith freezes the buffers of some holdings, has write put them in the tree, and releases them.
+func (s *Store) spillWith(due []*holding, write func([]frozen) error) error {
+	if s.broken != nil {
+		return s.broken
+	}
+	var all []frozen
+	s.mu.Lock()
 	for _, h := range due {
-		s.writing.Lock()
-		err := s.spill(h, s.batch, nil)
-		s.writing.Unlock()
-		if err != nil {
-			return err
+		if b := h.buffers[active]; b != nil {
+			all = append(all, frozen{b, h, h.bounds})
+			h.buffers = writeBuffers{spilling: b}
 		}
 	}
-	return nil
-}
-
-// spill commits a holding's buffer, with whatever also adds. The caller has s.writing.
-func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
-	if s.broken == nil {
-		s.broken = s.trySpill(h, batch, also)
-	}
-	return s.broken
-}
-
-func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
-	defer batch.Reset()
-	s.mu.Lock()
-	b, bounds, filter := h.buffers[active], h.bounds, h.filter
-	h.buffers = writeBuffers{spilling: b}
 	s.mu.Unlock()
-	if b == nil {
+	if len(all) == 0 {
 		return nil
 	}
 	s.yield(BufferFrozen)
-	s.addToFilters(h, filter, b)
-	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
-	s.spilled, s.packs = b.state.Index, 0
-	writeApplied(batch, &b.state)
-	s.writeChanges(batch, bounds.Table, b)
-	s.writeKept(batch, bounds, b)
-	s.writeRetries(batch, bounds, b)
-	s.writeBacklog(batch, h, bounds, b)
-	if also != nil {
-		if err := also(batch); err != nil {
-			return err
-		}
-	}
-	if err := s.commit(batch); err != nil {
-		return err
+	if s.broken = write(all); s.broken != nil {
+		return s.broken
 	}
 	s.yield(IteratorsClosed)
-	s.release(h, b)
+	s.release(all)
 	return nil
 }
 
-// addToFilters adds a write buffer's keys to a replica's current filter, and to any that is being built.
-func (s *Store) addToFilters(h *holding, current filter, b *buffer) {
-	keys, newKeys := 0, 0
-	add := func(hash uint64) {
-		keys++
-		if current.lacks(hash) {
-			newKeys++
-			current.add(hash)
-		}
-		h.building.add(hash)
+// writeFrozen puts buffers in the tree in the way that costs least.
+func (s *Store) writeFrozen(all []frozen) error {
+	size, undated := 0, 0
+	for _, f := range all {
+		size, undated = size+f.size, undated+f.undated
 	}
-	for _, c := range b.changes.all() {
-		add(hashOf(c.Position, c.Key))
-	}
-	for _, retry := range b.retries.all() {
-		if !retry.ID.Dated() {
-			add(hashOfUndated(retry.Position, retry.ID))
+	if size >= s.bulkSize || undated >= manyUndated {
+		s.filing = s.retryFiles.NewWriter()
+		err := s.writeBatch(all, s.batch, s.finishFiling)
+		if s.filing, s.filedIDs = nil, s.filedIDs[:0]; !IsNoSpace(err) {
+			return err
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	h.noteFlushed(keys, newKeys)
+	return s.writeBatch(all, s.batch, func(*pebble.Batch) error { return nil })
+}
+
+func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.Batch) error) error {
+	defer batch.Reset()
+	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
+	for _, f := range all {
+		s.spilled, s.packs = f.state.Index, 0
+		writeApplied(batch, &f.state)
+		s.writeChanges(batch, f.bounds.Table, f.buffer)
+		s.writeKept(batch, f.bounds, f.buffer)
+		if err := s.writeRetries(batch, f.bounds, f.buffer); err != nil {
+			return err
+		}
+		s.writeBacklog(batch, f.holding, f.bounds, f.buffer)
+	}
+	if err := also(batch); err != nil {
+		return err
+	}
+	return s.commit(batch)
 }
 
 // deleteExtent adds a range deletion to a batch, and counts it for flushRangeDeletions.
 func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
 	batch.DeleteRange(e.start, e.end, nil)
 	s.rangeDeletions.Add(1)
+<<<<<<< HEAD
 	s.deletes = true
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	if section(e.start[0]).holdsPacks() {
+		s.packsDeleted.Store(true)
+	}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
+// commit and ingest are the only ways in which rows and records may enter the tree. The caller has s.writing.
 func (s *Store) commit(batch *pebble.Batch) error {
+<<<<<<< HEAD
 	size := int64(batch.Len())
 	s.inMemtables.Add(size)
 	err := classify(batch.Commit(pebble.NoSync))
@@ -143,18 +163,56 @@ func (s *Store) commit(batch *pebble.Batch) error {
 	if s.deletes {
 		s.deletes = false
 		s.garbage.clean.Store(false)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	err := classify(batch.Commit(pebble.NoSync))
+=======
+	hashes, sections, err := filterHashes(batch)
+	if err == nil {
+		err = classify(batch.Commit(pebble.NoSync))
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	s.yield(BatchCommitted)
+	s.filters.Add(hashes, sections)
 	return errors.Join(err, s.changed())
 }
 
-// release brings the cache up to date while the buffer still hides it, and then lets the buffer go.
-func (s *Store) release(h *holding, b *buffer) {
-	for _, c := range b.changes.all() {
-		s.cache.note(nameOf(h.life, c.Position, c.Key), c.Row, !c.Deleted)
+// ingest adds table files, all or none. They are durable at once.
+func (s *Store) ingest(paths []string, added Point) error {
+	err := s.db.Ingest(context.Background(), paths)
+	s.yield(added)
+	return errors.Join(classify(errors.Join(err, s.filters.Refresh())), s.changed())
+}
+
+// release brings the cache up to date while the buffers still hide it, and then lets them go.
+func (s *Store) release(all []frozen) {
+	for _, f := range all {
+		s.updateCache(f)
 	}
 	s.yield(CacheUpdated)
-	records := h.records.with(b)
+	for _, f := range all {
+		s.releaseBuffer(f.holding, f.buffer)
+	}
+}
+
+func (s *Store) updateCache(f frozen) {
+	var changes [prefetchGroup]eval.Change
+	var names [prefetchGroup]counterName
+	for first := 0; first < f.changes.length; first += prefetchGroup {
+		n := min(prefetchGroup, f.changes.length-first)
+		for i := range n {
+			changes[i] = f.changeOf(*f.changes.at(first + i))
+			names[i] = nameOf(f.holding.life, changes[i].Position, changes[i].Key)
+			s.cache.prefetch(names[i])
+		}
+		for i := range n {
+			s.cache.note(names[i], changes[i].Row, !changes[i].Deleted)
+		}
+	}
+}
+
+func (s *Store) releaseBuffer(h *holding, b *buffer) {
+	records := h.records.with(b, s.sessions)
+	h.backlogStart = b.backlogStartAfter(h.backlogStart)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if h.buffers[spilling] != b || s.buffered.Load() < int64(b.size) {
@@ -165,30 +223,16 @@ func (s *Store) release(h *holding, b *buffer) {
 	s.buffered.Add(-int64(b.size))
 }
 
-// A place is an item's position, and where in its buffer it is. Sorting these moves
-// less memory than sorting the items, and leaves the buffer fit to be read.
-type place struct {
-	position keyspace.Position
-	index    int
-}
-
-func sortPlaces(places []place, tie func(a, b int) int) {
-	slices.SortFunc(places, func(a, b place) int {
-		if a.position != b.position {
-			return cmp.Compare(a.position, b.position)
-		}
-		return tie(a.index, b.index)
-	})
-}
-
 func (s *Store) writeChanges(batch *pebble.Batch, table keyspace.TableID, b *buffer) {
 	places := make([]place, b.changes.length)
-	for i, c := range b.changes.all() {
-		places[i] = place{c.Position, i}
+	for i, it := range b.changes.all() {
+		places[i] = place{position: it.position, index: uint32(i)}
 	}
-	sortPlaces(places, func(i, j int) int { return bytes.Compare(b.changes.at(i).Key, b.changes.at(j).Key) })
-	for _, p := range places {
-		s.writeChange(batch, table, b.changes.at(p.index))
+	keyAt := func(p place) []byte { return b.keyOf(*b.changes.at(int(p.index))) }
+	places = sortRows(places, keyAt)
+	for it := range b.inOrder(&b.changes, places) {
+		c := b.changeOf(it)
+		s.writeChange(batch, table, &c)
 	}
 }
 
@@ -200,6 +244,10 @@ func (s *Store) writeChange(batch *pebble.Batch, table keyspace.TableID, c *eval
 	} else {
 		s.value = eval.AppendRow(s.value[:0], c.Row)
 		batch.Set(s.key, s.value, nil)
+	}
+	if changefeed.IsHeadKey(c.Position, c.Key) {
+		s.key[0] = byte(sectionFeedHeads)
+		batch.Set(s.key, nil, nil)
 	}
 	s.key[0] = byte(sectionExpiries)
 	if c.Row.Expires != 0 {

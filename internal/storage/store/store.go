@@ -15,19 +15,22 @@ import (
 	"fmt"
 	iofs "io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/idindex"
+	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
+	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
 )
 
 var (
@@ -48,6 +51,7 @@ type Options struct {
 	CacheSize    int64
 	MemTableSize uint64
 	BufferSize   int // Zero for half a memtable.
+	BulkSize     int // Spills of so many bytes write files of their own. Zero for defaultBulkSize. It is for tests.
 	FetchMemory  int // Zero for DefaultFetchMemory.
 	MaxOpenFiles int
 	ReadOnly     bool
@@ -64,25 +68,38 @@ type Options struct {
 	// cancelled. Otherwise Sleep must be set. See space.go.
 	CompactionFloor uint64
 
-	// FilterFileFloor is the free space that Bloom filters on the disk must leave, beyond what compactions may need.
-	FilterFileFloor uint64
-
-	// AlwaysFilterFiles has the store keep its Bloom filters on the disk however few its keys are. It is for tests.
-	AlwaysFilterFiles bool
-
 	// Interleaver is nil except in tests and in the simulation.
 	Interleaver Interleaver
 }
 
+// The rest of CacheSize is for Pebble's blocks and memtables.
+func (o Options) rowCacheMemory() int64 { return o.CacheSize / 5 }
+func (o Options) filterMemory() int64   { return o.CacheSize / 5 }
+
 // A Store is safe for concurrent use, but calls to Apply must not overlap.
 type Store struct {
+<<<<<<< HEAD
 	db        *pebble.DB
 	scheduler *scheduler
 	options   *pebble.Options
 	staging   string // Where snapshots gather before they are installed, and where filter files are.
 	sleep     func(time.Duration)
 	guard     *spaceGuard
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	db      *pebble.DB
+	options *pebble.Options
+	staging string // Where snapshots gather before they are installed, and where filter files are.
+	sleep   func(time.Duration)
+	guard   *spaceGuard
+=======
+	db      *pebble.DB
+	options *pebble.Options
+	staging string // Where snapshots gather before they are installed.
+	sleep   func(time.Duration)
+	guard   *spaceGuard
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
+<<<<<<< HEAD
 	writing Interleaver   // Held to write to the tree. It comes before mu.
 	batch   *pebble.Batch // Kept for its memory.
 	key     []byte        // Scratch.
@@ -91,16 +108,42 @@ type Store struct {
 	packs   uint64 // and how many packs it has.
 	deletes bool   // Whether it deletes anything.
 	broken  error  // Once a spill has failed, the tree has a gap.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	writing Interleaver   // Held to write to the tree. It comes before mu.
+	batch   *pebble.Batch // Kept for its memory.
+	key     []byte        // Scratch.
+	value   []byte
+	spilled uint64 // The index of the last entry in the batch,
+	packs   uint64 // and how many packs it has.
+	broken  error  // Once a spill has failed, the tree has a gap.
+=======
+	writing  Interleaver   // Held to write to the tree. It comes before mu.
+	batch    *pebble.Batch // Kept for its memory.
+	key      []byte        // Scratch.
+	value    []byte
+	filing   *retryfile.Writer // Where the packs of the spill under way go, or nil for the batch.
+	filedIDs []place           // The hash and the slot of each undated ID in that file.
+	spilled  uint64            // The index of the last entry in the batch,
+	packs    uint64            // and how many packs it has.
+	broken   error             // Once a spill has failed, the tree has a gap.
+
+	bulkSize     int
+	retryFiles   *retryfile.Folder
+	ids          *idindex.Index
+	packsDeleted atomic.Bool              // Since the last collection began.
+	sparse       map[retryfile.Number]int // For how many collections each file has been so.
+	maxSparse    int
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
 
-	// Only Tend and BuildFilter touch these.
-	filterFiles     []*filterFile // All that exist.
-	filterFilesMade int
-	maxFilterFiles  int // Each is kept open.
-	noFilesUntil    int // The count of calls of Tend, after a file could not be written.
+	filters      *tablefilter.Set
+	filterMemory int64        // For those, and for the filters of ids.
+	vainSearches atomic.Int64 // Of Pebble, for keys that the filters let through.
+	warmingUp    atomic.Bool
 
+<<<<<<< HEAD
 	alwaysFilterFiles bool
 	filterFileFloor   uint64
 
@@ -109,26 +152,39 @@ type Store struct {
 
 	inMemtables    atomic.Int64 // About how many bytes Pebble has yet to flush.
 	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	alwaysFilterFiles bool
+	filterFileFloor   uint64
+
+	warmingUp atomic.Bool
+
+	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
+=======
+	rangeDeletions atomic.Int64 // Since startFlush last began one.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// The event loop needs these all the time, so they do not depend on mu.
 	buffered   atomic.Int64 // The size of all write buffers.
 	bufferSize int
+	spillSize  int
 	cache      rowCache
+	sessions   sessions
+	absent     absences
 
-	mu         sync.Mutex // The event loop waits for this, so nothing may hold it for long.
-	holdings   holdings
-	lives      uint64
-	filterRoom int // In words.
-	seeker     seeker
-	erased     []keyspace.Bounds // The latest few, until they are reclaimed.
-	parsed     []eval.Effects    // Scratch.
+	mu       sync.Mutex // The event loop waits for this, so nothing may hold it for long.
+	holdings holdings
+	lives    uint64
+	seeker   seeker
+	erased   []keyspace.Bounds // The latest few, until they are reclaimed.
+	parsed   []parsedEntry     // Scratch.
+	group    [prefetchGroup]lookup
 
 	// A new leader with a cold cache has dozens of prefetches under way, so they have a lock of their own.
 	prefetching    sync.Mutex // It comes after mu.
 	spareSeekers   []*seeker
 	retiredSeekers []*seeker // They may be out of date, so they are never used again.
 	fetched        fetched
-	commits        uint64
+	commits        uint64 // Changing it needs mu too.
 
 	fetching   atomic.Int64 // The bytes of the values that all calls of Fetch under way have read.
 	maxFetched int
@@ -155,12 +211,15 @@ func Open(o Options) (*Store, error) {
 	}
 	s.writing = cmp.Or[Interleaver](o.Interleaver, new(goroutines))
 	s.bufferSize = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2))
+	s.spillSize = min(s.bufferSize, s.bufferSize/4+4<<20+rand.N(24<<20))
+	s.bulkSize, s.maxSparse = defaultBulkSize, maxSparse
+	if o.BulkSize > 0 {
+		s.bulkSize, s.maxSparse = o.BulkSize, 0 // A test is too short to wait.
+	}
+	s.packsDeleted.Store(true)
 	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
-	s.cache = newRowCache(o.CacheSize / 5)
-	s.filterRoom = int(o.CacheSize / 8 / 8)
-	s.maxFilterFiles = cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles) / 4
-	s.alwaysFilterFiles = o.AlwaysFilterFiles
-	s.filterFileFloor = o.FilterFileFloor
+	s.cache, s.filterMemory = newRowCache(o.rowCacheMemory()), o.filterMemory()
+	s.sessions = make(sessions, 1+o.CacheSize/256/8)
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err
@@ -172,7 +231,20 @@ func Open(o Options) (*Store, error) {
 		return nil, classifyOpen(err)
 	}
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
+<<<<<<< HEAD
 	if err := errors.Join(checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if err := errors.Join(checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
+=======
+	s.filters, err = tablefilter.New(tablefilter.Config{DB: s.db, FS: o.FS, Dir: o.Dir, Memory: o.filterMemory(), Priority: filterPriority})
+	if err == nil {
+		s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"))
+	}
+	if err == nil {
+		err = s.openIDIndex()
+	}
+	if err := errors.Join(err, checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -211,7 +283,7 @@ func pebbleOptions(o Options) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		ReadOnly:                    o.ReadOnly,
 		DisableWAL:                  true,
-		CacheSize:                   o.CacheSize - o.CacheSize/5 - o.CacheSize/8,
+		CacheSize:                   o.CacheSize - o.rowCacheMemory() - o.filterMemory(),
 		MemTableSize:                o.MemTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       10, // Which is five layers.
@@ -229,7 +301,11 @@ func pebbleOptions(o Options) *pebble.Options {
 	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles))
 	options.Experimental.LevelMultiplier = 5
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// A new key must pass a dozen filters. Only one is of the last level, which has most of the keys.
+	options.Levels[0].FilterPolicy = tablefilter.Policy(32)
+	options.Levels[len(options.Levels)-1].FilterPolicy = tablefilter.Policy(44)
+	options.Filters = map[string]pebble.FilterPolicy{tablefilter.Format6Policy.Name(): tablefilter.Format6Policy}
+	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{tablefilter.NewNamer}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separateValues(maxGarbage) }
 	options.Experimental.SpanPolicyFunc = policyFrom
@@ -274,15 +350,15 @@ func (s *Store) Close() error {
 	if s.guard != nil {
 		s.guard.closing.Store(true)
 	}
-	for _, f := range s.filterFiles {
-		f.close()
+	if s.ids != nil {
+		s.ids.Close()
 	}
 	return errors.Join(s.changed(), s.db.Close())
 }
 
 // Flush makes every update applied so far durable.
 func (s *Store) Flush() error {
-	if err := s.settleAll(); err != nil {
+	if err := s.Spill(); err != nil {
 		return err
 	}
 	return s.flushMemtable()
@@ -303,7 +379,22 @@ func (s *Store) flushMemtable() error {
 	if err := s.awaitReusableMemtable(); err != nil {
 		return err
 	}
-	return classify(s.db.Flush())
+	flushed, err := s.filters.Flush()
+	if err != nil {
+		return classify(err)
+	}
+	<-flushed
+	s.yield(MemtableFlushed)
+	return classify(s.filters.Refresh())
+}
+
+// startFlush begins a flush, unless one is under way. A second would take a third memtable; see awaitReusableMemtable.
+func (s *Store) startFlush() (err error) {
+	if s.db.Metrics().Flush.NumInProgress == 0 {
+		s.rangeDeletions.Store(0)
+		_, err = s.filters.Flush()
+	}
+	return classify(err)
 }
 
 // awaitReusableMemtable waits for the end of the flush that Pebble is running, if there is one.
@@ -337,13 +428,13 @@ func (s *Store) Debt() float64 {
 	m, o := s.metrics(), s.options
 	between := func(now, easy, hard float64) float64 { return (now - easy) / (hard - easy) }
 	layers := between(float64(m.Levels[0].Sublevels)/float64(o.L0StopWritesThreshold), 0.25, 0.75)
-	return max(layers, between(s.Fullness(), 1.5, Brimful))
+	return max(layers, between(s.Fullness(), Pressed, Brimful))
 }
 
 // Replicas returns the state of every replica, and for each range that has
 // left this node, the generation that dropped it.
 func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) {
-	if err := s.settleAll(); err != nil {
+	if err := s.Spill(); err != nil {
 		return nil, nil, err
 	}
 	for pair, err := range s.pairs(extent{[]byte{byte(sectionRange)}, []byte{byte(sectionRange + 1)}}) {

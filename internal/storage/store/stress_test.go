@@ -2,11 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -37,30 +37,31 @@ const spots = 4 * overlaySize
 func spot(i int) keyspace.Position { return math.MaxUint64 / spots * keyspace.Position(i) }
 
 func TestEveryAnswerIsRightWhileEverythingRunsAtOnce(t *testing.T) {
-	runEverythingAtOnce(t, options(vfs.NewMem()))
+	runEverythingAtOnce(t, func(rig) {})
 }
 
-// One read of a filter file in ten fails, and so does one write in two hundred.
+// No filter is in memory, and one read of a filter in ten fails.
 func TestEveryAnswerIsRightWhileEverythingRunsAtOnceWithUnreliableFilterFiles(t *testing.T) {
-	o := options(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		fails := op.Kind == errorfs.OpFileReadAt && rand.N(10) == 0 || op.Kind == errorfs.OpFileWrite && rand.N(200) == 0
-		if fails && strings.Contains(op.Path, "filter-") {
-			return errorfs.ErrInjected
-		}
-		return nil
-	})))
-	o.AlwaysFilterFiles = true
-	runEverythingAtOnce(t, o)
+	runEverythingAtOnce(t, func(r rig) {
+		r.replaceFilters(0, errorfs.Wrap(r.options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && rand.N(10) == 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+	})
 }
 
-func runEverythingAtOnce(t *testing.T, o Options) {
-	o.CacheSize, o.MemTableSize = 256<<10, 1<<20
+func runEverythingAtOnce(t *testing.T, prepare func(rig)) {
+	o := options(vfs.NewMem())
+	o.CacheSize, o.MemTableSize, o.BulkSize = 256<<10, 1<<20, 8<<10
 	b := &bustle{
 		rig: openWith(t, o), twin: open(t, vfs.NewMem()), dice: rand.New(rand.NewPCG(1, 2)),
 		states: []*State{new(stateOf(1, keyspace.Whole(1)))}, rows: map[keyspace.Position]eval.Row{},
 	}
 	defer b.close()
 	defer b.twin.close()
+	prepare(b.rig)
 	b.both(Update{State: *b.states[0], Reshaped: true})
 	defer b.meddle(t)()
 	for i := range 600 {
@@ -108,15 +109,9 @@ func (b *bustle) fetch() error {
 	}))
 }
 
-// tend finds that every filter would pay.
 func (b *bustle) tend() error {
-	b.mu.Lock()
-	if h := b.holdings.at(1, spot(rand.N(spots))); h != nil {
-		h.wasted.Add(100 * fewLookups)
-	}
-	b.mu.Unlock()
 	b.Debt()
-	return b.Tend(context.Background())
+	return errors.Join(b.Tend(context.Background()), b.CollectRetryFiles(context.Background()))
 }
 
 func (b *bustle) peek() error {

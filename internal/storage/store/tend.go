@@ -7,15 +7,22 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// Tend does the chores that nothing waits for. It may take seconds, and the first call may
-// take up to maxWarmUpWithFiles. Call it about once a second, from one goroutine.
+// Tend does the chores that nothing waits for. It may take seconds. Call it about once a second, from one goroutine.
 func (s *Store) Tend(ctx context.Context) error {
-	if s.tended++; s.tended == 1 {
-		if err := s.warmUp(ctx); err != nil {
-			return err
-		}
-	}
-	return errors.Join(s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.tendFilters(ctx))
+	s.tended++
+	return errors.Join(
+		s.tendFilters(ctx), s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.tendRetryFiles(ctx), s.dropSeekers(),
+	)
+}
+
+// dropSeekers closes the long-lived iterators, which may be keeping files that a compaction has replaced.
+func (s *Store) dropSeekers() error {
+	s.mu.Lock()
+	s.prefetching.Lock()
+	seekers := s.takeSeekers()
+	s.prefetching.Unlock()
+	s.mu.Unlock()
+	return closeSeekers(seekers...)
 }
 
 // spillScanned keeps small the buffers that are read in order, for each such read looks at all of one.
@@ -30,12 +37,18 @@ func (s *Store) spillScanned() error {
 // through them all. They take so little room that a quiet node's memtable would otherwise gather them for hours.
 func (s *Store) flushRangeDeletions() error {
 	const most = 4096 // So many cost that read a few milliseconds.
+<<<<<<< HEAD
 	if s.rangeDeletions.Load() < most || s.metrics().Flush.NumInProgress > 0 {
 		return nil // To begin a second flush would take a third memtable; see awaitReusableMemtable.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	if s.rangeDeletions.Load() < most || s.db.Metrics().Flush.NumInProgress > 0 {
+		return nil // To begin a second flush would take a third memtable; see awaitReusableMemtable.
+=======
+	if s.rangeDeletions.Load() < most {
+		return nil
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
-	s.rangeDeletions.Store(0)
-	_, err := s.db.AsyncFlush()
-	return classify(err)
+	return s.startFlush()
 }
 
 // reclaim gives back the space of erased replicas on a quiet node. Pebble looks for
@@ -54,6 +67,16 @@ func (s *Store) reclaim(ctx context.Context) error {
 		return err
 	}
 	return s.compactErased(ctx)
+}
+
+// Reclaim has Tend give back the space of the rows that have been deleted within some bounds, once the node is quiet.
+func (s *Store) Reclaim(bounds keyspace.Bounds) {
+	s.mu.Lock()
+	for _, h := range s.holdings {
+		h.scanned = h.scanned || h.bounds.Overlaps(bounds) // So that the deletes reach the tree.
+	}
+	s.mu.Unlock()
+	s.noteErased(bounds)
 }
 
 func (s *Store) noteErased(bounds keyspace.Bounds) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,24 +15,39 @@ import (
 const backupTimeout = 7 * 24 * time.Hour
 
 func (a *app) backupCommand() *cobra.Command {
-	return noun("backup", "Create, verify and restore backups", a.createBackupCommand(), a.verifyBackupCommand(), a.restoreBackupCommand())
+	return noun("backup", "Create, verify and restore backups", a.createBackupCommand(), a.verifyBackupCommand(), a.restoreBackupCommand(),
+		a.abandonRestoreCommand())
 }
 
-func checkBackupFolder(_ *cobra.Command, args []string) error {
-	return checkLocalFolder("a backup's folder", args[0])
+// storeArgument makes a command open its argument as a backup's store, before it runs.
+func storeArgument(cmd *cobra.Command) *backup.Store {
+	store := new(backup.Store)
+	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		if strings.HasPrefix(args[0], backup.BucketScheme) {
+			*store, err = backup.OpenBucket(args[0])
+			return err
+		}
+		*store = backup.Folder(args[0])
+		return checkLocalFolder("a backup that is not in "+backup.BucketScheme, args[0])
+	}
+	return store
 }
 
 func (a *app) createBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "create DIR", Short: "Copy every table, as it is at one moment, into a new folder", Args: cobra.ExactArgs(1),
+		Use: "create DIR|s3://BUCKET/PATH", Short: "Copy every table, as it is at one moment, into a new folder", Args: cobra.ExactArgs(1),
 		Long: `Copy every table, as it is at one moment, into a new or empty folder on this
-machine. Clients go on meanwhile. A backup that fails leaves the folder empty.`,
+machine, or into S3-compatible storage. Clients go on meanwhile. A backup that
+fails leaves the folder empty.
+
+For a bucket, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT_URL
+unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`,
 	}
 	options := a.backupOptions(cmd)
-	cmd.PreRunE = checkBackupFolder
+	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return cannot("back up into "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
-			m, err := backup.Create(ctx, fleet, args[0], *options)
+			m, err := backup.Create(ctx, fleet, *store, *options)
 			if err != nil {
 				return err
 			}
@@ -42,12 +58,12 @@ machine. Clients go on meanwhile. A backup that fails leaves the folder empty.`,
 }
 
 func (a *app) verifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify DIR", Short: "Check every byte of a backup; this needs no fleet", Args: cobra.ExactArgs(1)}
-	cmd.PreRunE = checkBackupFolder
+	cmd := &cobra.Command{Use: "verify DIR|s3://BUCKET/PATH", Short: "Check every byte of a backup; this needs no fleet", Args: cobra.ExactArgs(1)}
+	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := a.within(cmd.Context(), backupTimeout)
 		defer cancel()
-		m, err := backup.Verify(ctx, args[0], backup.Options{Progress: a.backupProgress, Notice: a.progress})
+		m, err := backup.Verify(ctx, *store, backup.Options{Progress: a.backupProgress, Notice: a.progress})
 		if err != nil {
 			failed := *classify(err)
 			failed.exit = exitFailed // It is a check.
@@ -60,17 +76,31 @@ func (a *app) verifyBackupCommand() *cobra.Command {
 
 func (a *app) restoreBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "restore DIR", Short: "Put a backup's tables into a fleet of any shape", Args: cobra.ExactArgs(1),
+		Use: "restore DIR|s3://BUCKET/PATH", Short: "Put a backup's tables into a fleet of any shape", Args: cobra.ExactArgs(1),
 		Long: `Verify a backup, create its tables, and fill them. It is refused if the backup is
 damaged, or if one of its tables has keys in the fleet. If it is interrupted, run
-it again. Start the fleet's clients only afterwards.`,
+it again. Start the fleet's clients only afterwards.
+
+With --table and --as, it restores one table under a new name, beside live data.`,
+		Example: "  cellstone backup restore s3://backups/monday --table orders --as orders-monday",
 	}
 	options := a.backupOptions(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "only check the backup and the fleet")
-	cmd.PreRunE = checkBackupFolder
+	cmd.Flags().StringVar(&options.Table, "table", "", "restore only this table of the backup")
+	cmd.Flags().StringVar(&options.As, "as", "", "give that table this `name`")
+	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if options.As != "" && options.Table == "" {
+			return badUsage("--as needs --table")
+		}
 		return cannot("restore "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
-			r, err := backup.Plan(ctx, fleet, args[0], *options)
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			options.Inventories = restoredInventories{a, c}
+			r, err := backup.Plan(ctx, fleet, *store, *options)
 			if err != nil {
 				return err
 			}
@@ -92,6 +122,7 @@ func (a *app) restore(ctx context.Context, r *backup.Restore, dryRun bool) error
 	return a.say(object, "Backup %s is restored: %s.", m.ID, backupSummary(m))
 }
 
+<<<<<<< HEAD
 // restoreFailure leaves an error as a refusal only if the run has changed nothing.
 func restoreFailure(err error) error {
 	switch {
@@ -106,6 +137,25 @@ func restoreFailure(err error) error {
 		return stopped
 	}
 	return err
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+func (a *app) abandonRestoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "abandon", Short: "Give up a restore that cannot be finished; the keys that it stored stay", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return cannot("abandon the restore", a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
+				name, err := backup.Abandon(ctx, fleet)
+				if err != nil {
+					return err
+				}
+				if name == "" {
+					return a.say(fields{"abandoned": false}, "No restore is unfinished.")
+				}
+				return a.say(fields{"abandoned": true, "id": name}, "The restore of %s is abandoned, and its tables may lack keys.", name)
+			}))
+		},
+	}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func (a *app) backupOptions(cmd *cobra.Command) *backup.Options {

@@ -45,6 +45,7 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
   cellstone bench checkout --find-max
   cellstone bench checkout --clients 2000
   cellstone bench checkout --hot --rate 100000
+  cellstone bench checkout --carts --rate 2000 --duration 10s
   cellstone bench checkout --rate 100000 --run friday --copy 2 --copies 8 --out friday-2.json`,
 	}
 	cfg, flags := checkout.DefaultConfig(), cmd.Flags()
@@ -66,8 +67,16 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 	out.addFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("rate", "find-max")
 	cmd.MarkFlagsMutuallyExclusive("rate", "start-rate")
-	cmd.MarkFlagsMutuallyExclusive("rate", "clients")
+	carts := addCartsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		switch err := carts.complete(flags, cfg); {
+		case err != nil:
+			return err
+		case carts.wanted:
+			return cannot("run the benchmark", benchFailure(a.benchCarts(cmd.Context(), carts, out.file)))
+		case flags.Changed("rate") && flags.Changed("clients"):
+			return badUsage("give --rate or --clients, but not both")
+		}
 		if cfg.FindMax || flags.Changed("start-rate") && cfg.Ramp > 0 {
 			cfg.Rate = *startRate
 		}

@@ -10,7 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+<<<<<<< HEAD
 	"github.com/cellstone/cellstone/internal/model/fleet"
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	"github.com/cellstone/cellstone/internal/deploy"
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -21,7 +26,7 @@ const (
 
 func (a *app) cellCommand() *cobra.Command {
 	return noun("cell", "Found, drain and fail over cells", a.cellInitCommand(), a.failoverCommand(), a.salvageCommand(), a.forgetCommand(),
-		a.cellDrainCommand(), a.failbackCommand(), a.adoptCommand(), a.vouchCommand())
+		a.cellDrainCommand(), a.failbackCommand(), a.adoptCommand(), a.vouchCommand(), a.policyCommand())
 }
 
 func (a *app) cellInitCommand() *cobra.Command {
@@ -52,7 +57,7 @@ func (a *app) initCell(ctx context.Context, nodes int) error {
 	defer cancel()
 	tried := attempts{changes: true}
 	err = adminapi.Retry(ctx, a.progress, func(ctx context.Context) error {
-		err := foundOnce(ctx, finder)
+		err := deploy.FoundOnce(ctx, finder)
 		if err != nil && !neverSent(err) {
 			tried.note(ctx, unanswered(exitUnknown, err))
 		}
@@ -97,15 +102,6 @@ func (a *app) awaitCell(ctx context.Context, finder adminapi.Finder, nodes int) 
 		return a.say(fields{"cell": name, "nodes": live, "waits_for": waitsFor}, "Cell %s is founded, with %s; %s.", name, count(live, "node"), waitsFor)
 	}
 	return a.say(fields{"cell": name, "nodes": live}, "Cell %s is ready, with %s.", name, count(live, "node"))
-}
-
-// foundOnce founds a cell unless some node knows of one. It always asks the
-// first node, since asking another after a lost reply could found two.
-func foundOnce(ctx context.Context, finder adminapi.Finder) error {
-	if _, _, err := finder.Find(ctx); err == nil {
-		return nil
-	}
-	return adminapi.Client{Addr: finder.Addrs[0], Token: finder.Token}.Init(ctx)
 }
 
 func (a *app) maintenanceCommand() *cobra.Command {

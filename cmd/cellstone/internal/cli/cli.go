@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 const (
@@ -77,7 +79,7 @@ not be written, though the command may have taken effect.`,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.configure,
 	}
-	root.Version, _ = build()
+	root.Version, _ = release.Build()
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print one JSON object")
 	flags.DurationVar(&a.timeout, "timeout", 0, "how long to wait (default 10s for a request)")
@@ -86,10 +88,12 @@ not be written, though the command may have taken effect.`,
 	flags.StringVar(&a.dir, "dir", "", "the local fleet's `folder` [CELLSTONE_DIR] (default "+defaultDir+")")
 
 	section(root, "Local fleets", a.demoCommand(), a.devCommand())
-	section(root, "Keys", a.getCommand(), a.putCommand(), a.addCommand(), a.deleteCommand(), a.scanCommand(), a.txnCommand(), a.locateCommand())
-	section(root, "Jobs", a.jobCommand())
-	section(root, "Operating a fleet", a.statusCommand(), a.spansCommand(), a.rangesCommand(), a.endpointsCommand(),
-		a.tableCommand(), a.nodeCommand(), a.cellCommand(), a.loanCommand(), a.backupCommand(), a.maintenanceCommand())
+	section(root, "Keys", a.getCommand(), a.putCommand(), a.addCommand(), a.deleteCommand(), a.scanCommand(), a.txnCommand(), a.locateCommand(),
+		a.exportCommand(), a.importCommand(), a.changesCommand())
+	section(root, "Carts", a.cartCommand(), a.stockCommand())
+	section(root, "Jobs", a.jobCommand(), a.secretCommand())
+	section(root, "Operating a fleet", a.deployCommand(), a.statusCommand(), a.spansCommand(), a.rangesCommand(), a.endpointsCommand(),
+		a.tableCommand(), a.inventoryCommand(), a.nodeCommand(), a.cellCommand(), a.loanCommand(), a.backupCommand(), a.maintenanceCommand(), a.upgradeCommand())
 	section(root, "Security", a.initCommand(), a.tokenCommand(), a.eventsCommand())
 	section(root, "Measuring a fleet", a.benchCommand(), a.drillCommand())
 	root.AddCommand(a.versionCommand())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
+	"github.com/cellstone/cellstone/internal/lab/workload/carts"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout/celltarget"
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -31,8 +32,8 @@ var demoShape = localfleet.Shape{Cells: 1, Nodes: 6, Domains: 3}
 
 func (a *app) demoCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "demo", Short: "Run a shop on a local fleet, kill a rack, and check the books", Args: cobra.NoArgs,
-		Long: "Run a shop on a local fleet, kill a rack, and check the books.\nThe fleet lives in a temporary folder, and nothing is left behind.",
+		Use: "demo", Short: "Run a shop on a local fleet, kill a rack and then a cell, and check the books", Args: cobra.NoArgs,
+		Long: "Run a shop on a local fleet, kill a rack, and check the books. Then place carts\nin a fleet of three cells, while one of them is dead.\nEach fleet lives in a temporary folder, and nothing is left behind.",
 	}
 	cfg := checkout.DefaultConfig()
 	cfg.Items = demoItems
@@ -51,30 +52,42 @@ func (a *app) demoCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) runDemo(ctx context.Context, cfg checkout.Config) (err error) {
+func (a *app) runDemo(ctx context.Context, cfg checkout.Config) error {
+	d := &demo{cfg: cfg, tell: a.progress}
+	d.tell(fmt.Sprintf("Starting %d nodes in %d racks, each a process with its own disk.", demoShape.Nodes, demoShape.Domains))
+	if err := a.onDemoFleet(ctx, d, demoShape, d.run); err != nil {
+		return err
+	}
+	d.tell(fmt.Sprintf("Next, a whole cell dies. Starting %d cells of %d nodes, and their directory.", cartsDemoShape.Cells, cartsDemoShape.Nodes))
+	if err := a.onDemoFleet(ctx, d, cartsDemoShape, d.runCarts); err != nil {
+		return err
+	}
+	err := a.print(d.outcome, func(w io.Writer) {
+		d.outcome.write(w)
+		d.outcome.writeCarts(w)
+		fmt.Fprintln(w, "\nFor a fleet that stays up, run `cellstone dev up`.")
+	})
+	if err == nil && !(d.outcome.Correct && d.outcome.Carts.Correct) {
+		err = fail(exitFailed, "incorrect", "the books do not balance")
+	}
+	return err
+}
+
+// onDemoFleet plays one part of the demo on a fleet of its own.
+func (a *app) onDemoFleet(ctx context.Context, d *demo, shape localfleet.Shape, play func(context.Context) error) (err error) {
 	dir, err := os.MkdirTemp("", "cellstone-demo-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	a.progress(fmt.Sprintf("Starting %d nodes in %d racks, each a process with its own disk.", demoShape.Nodes, demoShape.Domains))
 	starting, cancel := a.within(ctx, settleTimeout)
 	defer cancel()
-	fleet, err := localfleet.Up(starting, dir, localfleet.Spec{Shape: demoShape, Tethered: true})
+	d.fleet, err = localfleet.Up(starting, dir, localfleet.Spec{Shape: shape, Tethered: true})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, fleet.Down()) }()
-
-	d := &demo{fleet: fleet, cfg: cfg, tell: a.progress}
-	if err := d.run(ctx); err != nil {
-		return err
-	}
-	err = a.print(d.outcome, d.outcome.write)
-	if err == nil && !d.outcome.Correct {
-		err = fail(exitFailed, "incorrect", "the books do not balance")
-	}
-	return err
+	defer func() { err = errors.Join(err, d.fleet.Down()) }()
+	return play(ctx)
 }
 
 // A demo is checkout load, with the death of one rack two fifths of the way in.
@@ -92,6 +105,9 @@ type demoOutcome struct {
 	Rack    string   `json:"rack"`
 	Killed  []string `json:"killed"`
 	Console string   `json:"console"`
+
+	DeadCell string        `json:"dead_cell"`
+	Carts    *carts.Result `json:"carts"`
 }
 
 func (d *demo) run(ctx context.Context) error {
@@ -192,5 +208,4 @@ func (o *demoOutcome) write(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "The books balance: all %d orders read back intact, and their %d units are just what left the shelves.\n", o.Books.Orders, o.Books.Sold)
-	fmt.Fprintln(w, "\nFor a fleet that stays up, run `cellstone dev up`.")
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/cellstone/cellstone/internal/jobs/image"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -84,6 +86,8 @@ runs it once more. A changed service is updated, a few tasks at a time.`,
 // addSpecFlags returns a function that completes spec once the flags are parsed.
 func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.StringVar(&spec.Name, "name", "", "the job's name")
+	flags.StringVar(&spec.Image, "image", "", "run in this image: a registry's `reference`, or oci:FOLDER for an OCI layout on the nodes")
+	flags.StringVar(&spec.ImageLogin, "image-login", "", "the `secret` that holds USER:PASSWORD for the registry")
 	flags.StringVar(&spec.Pool, "pool", spec.Pool, "the pool that runs it: batch or checkout")
 	flags.IntVar(&spec.Count, "count", spec.Count, "how many tasks")
 	flags.Var(&spec.CPU, "cpu", "set this aside for each task, and hold it to that")
@@ -114,6 +118,10 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 		if flags.Changed("read") || flags.Changed("write") {
 			spec.Tables = &tables
 		}
+		if folder, isLayout := strings.CutPrefix(spec.Image, image.LayoutScheme); isLayout {
+			folder, _ = filepath.Abs(folder)
+			spec.Image = image.LayoutScheme + folder
+		}
 		if *service {
 			spec.Kind = job.Service
 		}
@@ -128,7 +136,7 @@ func (a *app) specOf(cmd *cobra.Command, describing *pflag.FlagSet, spec job.Spe
 	described, source := false, ""
 	describing.VisitAll(func(f *pflag.Flag) { described = described || f.Changed })
 	switch {
-	case cmd.ArgsLenAtDash() == 0 && len(args) > 0 && spec.Name != "":
+	case cmd.ArgsLenAtDash() == 0 && len(args) > 0 && spec.Name != "", len(args) == 0 && spec.Name != "" && spec.Image != "":
 		spec.Command = args
 		err = spec.Validate()
 	case cmd.ArgsLenAtDash() < 0 && len(args) == 1 && !described:
@@ -160,7 +168,11 @@ func (a *app) runJob(ctx context.Context, req adminapi.SubmitRequest, wait bool)
 		return classify(err).advise("It is safe to run this again, with --request-id=%s.", req.RequestID)
 	case err != nil:
 		return err
-	case wait:
+	}
+	if accepted.ScaledTo != nil {
+		a.progress(fmt.Sprintf("The file's count has not changed, so the job keeps the %s that `job scale` set.", count(*accepted.ScaledTo, "task")))
+	}
+	if wait {
 		a.progress(describeAcceptance(accepted))
 		return afterChange("the job is accepted", a.waitForJob(ctx, accepted.Name))
 	}

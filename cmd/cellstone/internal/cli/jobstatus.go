@@ -78,8 +78,10 @@ func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 
 func jobHeadline(s adminapi.JobStatus) string {
 	line := fmt.Sprintf("Job %s (%s, pool %s): %s. %s.", s.Name, s.Kind, s.Pool, s.State, describeCounts(s.JobSummary))
-	if s.Reason != "" {
-		line += "\n" + sentence(s.Reason)
+	for _, reason := range []string{s.RolledBack, s.Reason} {
+		if reason != "" {
+			line += "\n" + sentence(reason)
+		}
 	}
 	return line
 }
@@ -185,7 +187,8 @@ func (a *app) waitJobCommand() *cobra.Command {
 		Use: "wait NAME", Short: "Wait until a batch job has ended, or a service is up to date and healthy", Args: cobra.ExactArgs(1),
 		Long: `Wait until a batch job has ended, or a service is up to date and all its tasks are healthy.
 
-It exits 1 if the job failed or was stopped, and 4 if --timeout passes first. By default it waits for ever.`,
+It exits 1 if the job failed or was stopped, or if its update was rolled back.
+It exits 4 if --timeout passes first. By default it waits for ever.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return cannot("wait for job "+brief(args[0]), a.waitForJob(cmd.Context(), args[0]))
 		},
@@ -196,7 +199,7 @@ func (a *app) waitForJob(ctx context.Context, name string) error {
 	ctx, cancel := a.within(ctx, 100*365*24*time.Hour)
 	defer cancel()
 	status, err := a.followJob(ctx, name, func(s adminapi.JobStatus) bool {
-		return s.State.Ended() || s.Kind == job.Service && !s.Updating && s.Counts.Healthy == s.Count
+		return s.State.Ended() || s.RolledBack != "" || s.Kind == job.Service && !s.Updating && s.Counts.Healthy == s.Count
 	})
 	if err == nil && a.json && status.Next != 0 {
 		status, err = a.jobStatus(ctx, name, true)
@@ -206,6 +209,8 @@ func (a *app) waitForJob(ctx context.Context, name string) error {
 	}
 	if status.State == adminapi.Failed || status.State == adminapi.Stopped {
 		err = fail(exitFailed, "job_"+string(status.State), "%s", status.Reason).advise("`cellstone job logs %s` shows what it wrote.", name)
+	} else if status.RolledBack != "" {
+		err = fail(exitFailed, "rolled_back", "%s", status.RolledBack).advise("`cellstone job logs %s` shows what it wrote.", name)
 	}
 	return errors.Join(err, a.say(status, "%s", jobHeadline(status)))
 }

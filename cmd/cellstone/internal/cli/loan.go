@@ -39,11 +39,15 @@ Ctrl-C and --timeout end only the waiting, and the command is safe to repeat.`,
 	term := flags.Duration("for", 0, "how long from now until they are given back")
 	grace := flags.Duration("grace", 10*time.Second, "how long a task has between SIGTERM and SIGKILL, both ways")
 	wait := flags.Bool("wait", false, "wait until every node works for its new pool")
+	prefetch := flags.StringSlice("prefetch", nil, "first have the lending pool's nodes fetch the images of these `jobs`")
 	cmd.MarkFlagRequired("nodes")
 	cmd.MarkFlagRequired("for")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		req.Name, req.ID, req.For, req.Grace = args[0], cmp.Or(req.ID, rand.Text()), adminapi.MillisOf(*term), adminapi.Millis(grace.Milliseconds())
 		err := loan.Check(req)
+		for i := 0; i < len(*prefetch) && err == nil; i++ {
+			err = a.prefetch(cmd.Context(), (*prefetch)[i], req.From)
+		}
 		if err == nil {
 			err = a.changeLoan(cmd.Context(), *wait, adminapi.Active, func(ctx context.Context, c adminapi.Client) (adminapi.Loan, error) { return c.CreateLoan(ctx, req) })
 		}

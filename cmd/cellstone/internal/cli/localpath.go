@@ -9,8 +9,8 @@ import (
 
 // checkLocalPath refuses a name that the user cannot have meant as a path on this machine.
 //
-// Every file and folder that a command uses is local. The operating system would accept "s3://bucket/x" or "host:backups" as
-// a relative path, so without this check a backup would succeed, and lie in a local folder named "s3:" until the day
+// The operating system would accept "gs://bucket/x" or "host:backups" as
+// a relative path, so without this check a backup would succeed, and lie in a local folder named "gs:" until the day
 // that somebody looked for it in the bucket. A name that starts with "./" is always taken as it is.
 func checkLocalPath(what, name string) error {
 	firstPart, _, _ := strings.Cut(name, "/")

@@ -14,7 +14,7 @@ func TestADestinationThatIsNotLocalIsRefused(t *testing.T) {
 		"bench checkout --out=@ " + nowhere, "node run --insecure --name=a --cell=c --region=r --domain=d --data-dir=@",
 	}
 	for _, command := range commands {
-		for _, destination := range []string{"s3://bucket/x", "file:///backups", "backup@host:x", "~/backups"} {
+		for _, destination := range []string{"gs://bucket/x", "file:///backups", "backup@host:x", "~/backups"} {
 			args := strings.Fields(strings.Replace(command, "@", destination, 1))
 			expectError(t, exitInvalid, "bad_usage", "must be a path on this machine", "", args...)
 		}

@@ -33,10 +33,8 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 			"    --data-dir /var/lib/cellstone --listen 10.0.0.1:7400 --join 10.0.0.2:7400,10.0.0.3:7400 --join-token TOKEN",
 	}
 	var cfg node.Config
-	settings := pflag.NewFlagSet("node", pflag.ContinueOnError)
-	cfg.AddFlags(settings)
 	var logging logSettings
-	logging.addFlags(settings)
+	settings := nodeFlags(&cfg, &logging)
 	cmd.Flags().AddFlagSet(settings)
 	file := cmd.Flags().String("config", "", "a YAML or JSON `file` of settings [CELLSTONE_CONFIG]")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -73,6 +71,14 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 		return a.say(fields{"node": cfg.Name, "stopped": true}, "%s has stopped.", cfg.Name)
 	}
 	return cmd
+}
+
+// nodeFlags returns the flags that a node's configuration file may also set.
+func nodeFlags(cfg *node.Config, logging *logSettings) *pflag.FlagSet {
+	settings := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	cfg.AddFlags(settings)
+	logging.addFlags(settings)
+	return settings
 }
 
 // outliveTheTerminalAndLog keeps the node running when its terminal hangs up or the reader of its log goes away. The

@@ -105,7 +105,10 @@ func (s *nodeSalvage) run(ctx context.Context) error {
 func (s *nodeSalvage) forgetAll(ctx context.Context, checkpoints []adminapi.Checkpoint) error {
 	req := s.request
 	for _, c := range checkpoints {
-		req.ID = c.ID
+		req.ID, req.ComparedAt = c.ID, nil
+		if s.compares(c) {
+			req.ComparedAt = &c.ReplicaEpoch
+		}
 		if err := adminapi.MethodForgetCheckpoint.Do(ctx, s.target, req); err != nil {
 			return err
 		}
@@ -115,7 +118,12 @@ func (s *nodeSalvage) forgetAll(ctx context.Context, checkpoints []adminapi.Chec
 
 // compares reports whether the list leaves out the rows of a checkpoint that its table has.
 func (s *nodeSalvage) compares(c adminapi.Checkpoint) bool {
+<<<<<<< HEAD
 	return !s.all && !c.Internal && !c.TableLost
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	return !s.all && !s.acceptLoss && !c.Internal
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // droppedRows reads a checkpoint. It compares the rows as a client would, so it finds their home wherever that is now.
@@ -133,7 +141,14 @@ func (s *nodeSalvage) droppedRows(ctx context.Context, c adminapi.Checkpoint) (d
 			return nil, err
 		}
 		if s.compares(c) {
+<<<<<<< HEAD
 			if page.Rows, err = withoutKept(ctx, store.Table(c.Table), page.Rows); err != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if !s.all && !c.Internal {
+			if page.Rows, err = withoutKept(ctx, store.Table(c.Table), page.Rows); err != nil {
+=======
+			if page.Rows, err = withoutKept(ctx, store, page.Rows); err != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 				return nil, classify(err).advise("Table %s could not be read. --all lists the rows without comparing them.", c.Table)
 			}
 		}
@@ -144,15 +159,15 @@ func (s *nodeSalvage) droppedRows(ctx context.Context, c adminapi.Checkpoint) (d
 	}
 }
 
-// withoutKept returns the rows that a table lacks, or has otherwise.
-func withoutKept(ctx context.Context, table *client.Table, rows []adminapi.DroppedWrite) (dropped []adminapi.DroppedWrite, _ error) {
+// withoutKept returns the rows that their tables lack, or have otherwise.
+func withoutKept(ctx context.Context, store *client.Client, rows []adminapi.DroppedWrite) (dropped []adminapi.DroppedWrite, _ error) {
 	const readers = 32
 	kept, failures := make([]bool, len(rows)), make([]error, readers)
 	var reading sync.WaitGroup
 	for reader := range readers {
 		reading.Go(func() {
 			for i := reader; i < len(rows) && failures[reader] == nil; i += readers {
-				kept[i], failures[reader] = isKept(ctx, table, rows[i])
+				kept[i], failures[reader] = isKept(ctx, store.Table(rows[i].Table), rows[i])
 			}
 		})
 	}

@@ -20,8 +20,8 @@ func (a *app) rangesCommand() *cobra.Command {
 			return err
 		}
 		if table != "" {
-			if ranges = slices.DeleteFunc(ranges, func(r adminapi.RangeStatus) bool { return r.Table != table }); len(ranges) == 0 {
-				return node.unknownTable(table)
+			if ranges, err = onlyOfTable(ctx, node, table, ranges, func(r *adminapi.RangeStatus) *string { return &r.Table }); err != nil {
+				return err
 			}
 		}
 		return a.print(fields{"ranges": list(ranges)}, func(w io.Writer) { writeRanges(w, ranges) })

@@ -44,6 +44,10 @@ func (a *app) fillSettings(settings *pflag.FlagSet, file string) (err error) {
 	if err := decodeYAML(data, &lines); err != nil {
 		return err
 	}
+	return setFromLines(settings, file, lines)
+}
+
+func setFromLines(settings *pflag.FlagSet, file string, lines map[string]yaml.Node) error {
 	for _, name := range slices.Sorted(maps.Keys(lines)) {
 		if err := setFromFile(settings.Lookup(name), fmt.Sprintf("%s, line %d: %s", file, lines[name].Line, name), lines[name]); err != nil {
 			return err

@@ -13,8 +13,6 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
-	"github.com/cellstone/cellstone/internal/server/console"
-	"github.com/cellstone/cellstone/internal/server/monitoring/metrics"
 )
 
 // askCommand returns a command that takes no argument and changes nothing.
@@ -92,7 +90,15 @@ func writeStatus(w io.Writer, status adminapi.Status, local map[string]localflee
 		fmt.Fprintln(w)
 		writeStreams(w, status.Streams)
 	}
+	if len(status.Backfills) > 0 {
+		fmt.Fprintln(w)
+		writeBackfills(w, status.Backfills)
+	}
 	writeFailovers(w, status)
+	if status.Policy != nil {
+		fmt.Fprintln(w)
+		writePolicy(w, *status.Policy)
+	}
 	writeHeadroom(w, status)
 	fmt.Fprintln(w)
 	writeNodes(w, status.AllNodes(), local)
@@ -113,7 +119,7 @@ func writeCells(w io.Writer, status adminapi.Status) {
 }
 
 func writeNodes(w io.Writer, nodes []adminapi.NodeStatus, local map[string]localfleet.Node) {
-	heading := "NODE DOMAIN POOL STATE REPLICAS LEADERS SIZE ADDR"
+	heading := "NODE DOMAIN POOL STATE REPLICAS LEADERS SIZE ADDR VERSION"
 	if local != nil {
 		heading += " PROCESS"
 	}
@@ -129,7 +135,7 @@ func writeNodes(w io.Writer, nodes []adminapi.NodeStatus, local map[string]local
 		if n.Loan != "" {
 			pool += " (loan " + n.Loan + ")"
 		}
-		row := []any{n.Name, n.Cell + "/" + n.Domain, pool, state, n.Replicas, n.Leaders, size(n.Bytes), n.Addr}
+		row := []any{n.Name, n.Cell + "/" + n.Domain, pool, state, n.Replicas, n.Leaders, size(n.Bytes), n.Addr, cmp.Or(n.Version, "-")}
 		if node, ok := local[n.Name]; ok {
 			row = append(row, describeProcess(node))
 		}
@@ -164,29 +170,4 @@ func margin(c adminapi.CellStatus) string {
 		return "a range has lost its majority"
 	}
 	return count(c.CanLose, "more node")
-}
-
-func (a *app) endpointsCommand() *cobra.Command {
-	return a.askCommand("endpoints", "Show how browsers and programs reach a live node", "find a live node", func(ctx context.Context, node contact) error {
-		addr, err := node.servingAddr(ctx)
-		if err != nil {
-			return err
-		}
-		url := adminapi.URL(addr, node.Token)
-		page := console.URL(url, node.Token)
-		return a.say(fields{"console": page, "http": url, "grpc": addr, "redis": addr, "metrics": url + metrics.Path, "token": node.Token},
-			"console  %s\nhttp     %s\ngrpc     %s\nredis    %s\nmetrics  %s\ntoken    %s", page, url, addr, addr, url+metrics.Path, node.Token)
-	})
-}
-
-// servingAddr returns the address of a live node that is not the directory's.
-func (c contact) servingAddr(ctx context.Context) (string, error) {
-	if c.cell() != fleet.DirectoryCell {
-		return c.Addr, nil
-	}
-	status, err := c.fleetStatus(ctx)
-	if i := slices.IndexFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return n.State == adminapi.Live }); i >= 0 {
-		return status.Nodes[i].Addr, nil
-	}
-	return "", cmp.Or[error](err, fail(exitRefused, "unreachable", "only the directory answers"))
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -19,7 +21,8 @@ import (
 const fleetTableTimeout = time.Minute + defaultTimeout
 
 func (a *app) tableCommand() *cobra.Command {
-	return noun("table", "Create and list tables", a.createTableCommand(), a.askCommand("list", "List the tables", "list the tables", a.listTables))
+	return noun("table", "Create, alter, drop and list tables", a.createTableCommand(), a.alterTableCommand(), a.dropTableCommand(),
+		a.askCommand("list", "List the tables", "list the tables", a.listTables))
 }
 
 func (a *app) createTableCommand() *cobra.Command {
@@ -28,24 +31,12 @@ func (a *app) createTableCommand() *cobra.Command {
 		Example: "  cellstone table create orders --regions east,west --lag-limit 5s",
 	}
 	var spec adminapi.TableSpec
-	cmd.Flags().IntVar(&spec.Replicas, "replicas", defaultReplicas, "copies of each key in a cell, 3 or 5, with no majority in one domain")
-	cmd.Flags().StringSliceVar(&spec.Regions, "regions", nil, "keep homes and standbys in these `regions` (default: any)")
-	cmd.Flags().BoolVar(&spec.NoStandby, "no-standby", false, "keep no copy in a second cell; losing a cell then loses its part of the table")
-	lagLimit := cmd.Flags().Duration("lag-limit", 0, "slow writes as the standby's lag nears this, and refuse them beyond it (default: none)")
+	policyFlags(cmd, &spec, defaultReplicas)
+	cmd.Flags().StringVar(&spec.Spans, "spans", "", "in a fleet, `own` spans and ranges, or shared with other tables (default: own for the first 16 tables)")
 	cmd.MarkFlagsMutuallyExclusive("no-standby", "lag-limit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *lagLimit < 0 {
-			return badUsage("--lag-limit cannot be %v", *lagLimit)
-		}
-		spec.Name, spec.LagLimit = args[0], adminapi.MillisOf(*lagLimit)
-		err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
-			if node.status.Directory != nil {
-				longer, cancel := a.within(cmd.Context(), fleetTableTimeout)
-				defer cancel()
-				ctx = longer
-			}
-			return node.CreateTable(ctx, spec)
-		})
+		spec.Name = args[0]
+		err := a.createTables(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateTable(ctx, spec) })
 		if err != nil {
 			return cannot("create table "+brief(spec.Name), err)
 		}
@@ -54,16 +45,44 @@ func (a *app) createTableCommand() *cobra.Command {
 	return cmd
 }
 
+func policyFlags(cmd *cobra.Command, spec *adminapi.TableSpec, replicas int) {
+	flags := cmd.Flags()
+	flags.IntVar(&spec.Replicas, "replicas", replicas, "copies of each key in a cell, 3 or 5, with no majority in one domain")
+	flags.StringSliceVar(&spec.Regions, "regions", nil, "keep homes and standbys in these `regions`")
+	flags.StringVar(&spec.Home, "home", "", "keep the homes in this `region`, and the standbys in others")
+	flags.BoolVar(&spec.NoStandby, "no-standby", false, "keep no copy in a second cell; losing a cell then loses its part of the table")
+	flags.Var((*millisFlag)(&spec.LagLimit), "lag-limit", "slow writes as the standby's lag nears this, and refuse them beyond it; 0 is no limit")
+	flags.BoolVar(&spec.WaitRemote, "wait-remote", false, "acknowledge every write only once the standby has it")
+	feedFlag(cmd, &spec.Feed)
+}
+
+// createTables is ask with time enough for a fleet to make new tables.
+func (a *app) createTables(command context.Context, create func(context.Context, contact) error) error {
+	return a.ask(command, func(ctx context.Context, node contact) error {
+		if node.status.Directory != nil {
+			longer, cancel := a.within(command, fleetTableTimeout)
+			defer cancel()
+			ctx = longer
+		}
+		return create(ctx, node)
+	})
+}
+
+// listTables leaves out the tables of inventories, which have a list of their own.
 func (a *app) listTables(ctx context.Context, node contact) error {
 	tables, err := node.Tables(ctx)
 	if err != nil {
 		return err
 	}
+	tables = slices.DeleteFunc(tables, func(t adminapi.TableSpec) bool {
+		_, _, ofInventory := inventory.SplitTableName(t.Name)
+		return ofInventory
+	})
 	return a.print(fields{"tables": list(tables)}, func(w io.Writer) {
 		if node.status.Directory == nil {
-			columns(w, "TABLE REPLICAS", tables, func(t adminapi.TableSpec) []any { return []any{t.Name, t.Replicas} })
+			columns(w, "TABLE REPLICAS FEED", tables, func(t adminapi.TableSpec) []any { return []any{t.Name, t.Replicas, feedCell(t.Feed)} })
 		} else {
-			columns(w, "TABLE REPLICAS REGIONS STANDBY", tables, policyRow)
+			columns(w, "TABLE REPLICAS REGIONS STANDBY SPANS FEED", tables, policyRow)
 		}
 	})
 }
@@ -76,7 +95,21 @@ func policyRow(t adminapi.TableSpec) []any {
 	case t.LagLimit > 0:
 		standby = fmt.Sprintf("at most %v behind", t.LagLimit.Duration())
 	}
-	return []any{t.Name, t.Replicas, cmp.Or(strings.Join(t.Regions, ","), "any"), standby}
+	if t.WaitRemote {
+		standby += ", and writes wait"
+	}
+	regions := cmp.Or(strings.Join(t.Regions, ","), anyRegion)
+	if t.Home != "" {
+		regions += ", homes in " + t.Home
+	}
+	return []any{t.Name, t.Replicas, regions, standby, cmp.Or(t.Group, adminapi.SpansOwn), feedCell(t.Feed)}
+}
+
+func feedCell(retention adminapi.Millis) string {
+	if retention == 0 {
+		return "no"
+	}
+	return retention.Duration().String()
 }
 
 func (a *app) spansCommand() *cobra.Command {
@@ -87,14 +120,38 @@ func (a *app) spansCommand() *cobra.Command {
 			return err
 		}
 		if table != "" {
-			if spans = slices.DeleteFunc(spans, func(s adminapi.SpanStatus) bool { return s.Table != table }); len(spans) == 0 {
-				return node.unknownTable(table)
+			if spans, err = onlyOfTable(ctx, node, table, spans, func(s *adminapi.SpanStatus) *string { return &s.Table }); err != nil {
+				return err
 			}
 		}
 		return a.print(fields{"spans": list(spans)}, func(w io.Writer) { writeSpans(w, spans) })
 	})
 	cmd.Flags().StringVar(&table, "table", "", "only the spans of the table with this `name`")
 	return cmd
+}
+
+// onlyOfTable returns the spans or ranges that hold a table's keys. It gives those of a shared table that table's name.
+func onlyOfTable[T any](ctx context.Context, node contact, name string, all []T, tableOf func(*T) *string) (own []T, _ error) {
+	stored := name
+	if slices.ContainsFunc(all, func(item T) bool { return sharedtable.IsGroup(*tableOf(&item)) }) {
+		tables, err := node.Tables(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(tables, func(t adminapi.TableSpec) bool { return t.Name == name }); i >= 0 {
+			stored = tables[i].StoredIn()
+		}
+	}
+	for _, item := range all {
+		if table := tableOf(&item); *table == stored {
+			*table = name
+			own = append(own, item)
+		}
+	}
+	if len(own) == 0 {
+		return nil, node.unknownTable(name)
+	}
+	return own, nil
 }
 
 // unknownTable explains why a table was not found. In a fleet, only the directory can tell that there is none.
@@ -134,6 +191,19 @@ func writeStreams(w io.Writer, streams []adminapi.StreamStatus) {
 			return []any{s.Home, s.Standby, "jobs", s.State, lag, cutOff, loss}
 		}
 		return []any{s.Home, s.Standby, s.Spans, s.State, lag, cutOff, loss}
+	})
+}
+
+func writeBackfills(w io.Writer, backfills []adminapi.BackfillStatus) {
+	columns(w, "SPAN TABLE HOME NEW-STANDBY BACKFILLED TIME-LEFT", backfills, func(b adminapi.BackfillStatus) []any {
+		done, left := "unknown", "unknown"
+		if b.Done != nil {
+			done = fmt.Sprintf("%d%%", int(100**b.Done))
+		}
+		if b.TimeLeft != nil {
+			left = b.TimeLeft.Duration().Round(time.Second).String()
+		}
+		return []any{b.Span, b.Table, b.Home, b.Standby, done, left}
 	})
 }
 

@@ -63,7 +63,7 @@ func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err
 	}
 	defer stdin.Close()
 	attr := &syscall.ProcAttr{
-		Env: environ(spec.Env, defaults), Files: []uintptr{stdin.Fd(), stdout.Fd(), stderr.Fd()},
+		Env: Environ(spec.Env, defaults), Files: []uintptr{stdin.Fd(), stdout.Fd(), stderr.Fd()},
 		Sys: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	}
 	if u := spec.User; u != nil {
@@ -119,7 +119,8 @@ func enter(spec Spec) (home string, ownTmp bool, err error) {
 	return spec.Dir, ownTmp, os.Chdir(spec.Dir)
 }
 
-func environ(vars, defaults map[string]string) (env []string) {
+// Environ lists some variables, and the defaults for which they have no value.
+func Environ(vars, defaults map[string]string) (env []string) {
 	all := maps.Clone(defaults)
 	maps.Copy(all, vars)
 	for name, value := range all {

@@ -31,6 +31,14 @@ func mountProc() error {
 	return nil
 }
 
+// EnterNamespace gives this thread mounts of its own, with a /proc for this process's PID namespace.
+func EnterNamespace() error {
+	if err := ownMounts(); err != nil {
+		return err
+	}
+	return mountProc()
+}
+
 // CanMount reports whether this process may give a task mounts of its own. In most containers even root may not.
 func CanMount() bool {
 	return tryOnOwnThread(func() bool { return ownMounts() == nil })

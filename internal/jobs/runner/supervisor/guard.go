@@ -46,6 +46,7 @@ func guard(p post) Exit {
 		plan.Sandbox.User.FreeSharedMemory()
 	}
 	plan.Group.Remove()
+	os.RemoveAll(plan.SecretsDir)
 	return exit
 }
 

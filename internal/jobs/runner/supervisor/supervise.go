@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
+	"github.com/cellstone/cellstone/internal/jobs/runner/container"
 	"github.com/cellstone/cellstone/internal/jobs/runner/output"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/platform/proc"
@@ -38,6 +39,16 @@ type Plan struct {
 	Group      cgroup.Group
 	Limits     cgroup.Limits
 	OutputSize int64
+
+	Container  *container.Spec // Nil for a plain task.
+	SecretsDir string          // It is deleted when the task ends, even if there is no node by then.
+}
+
+func (p Plan) start(stdout, stderr *os.File) (pid int, err error) {
+	if p.Container != nil {
+		return container.Start(*p.Container, p.Sandbox, p.Group, stdout, stderr)
+	}
+	return sandbox.Start(p.Sandbox, p.Group, stdout, stderr)
 }
 
 // A ward is a task, as its supervisor has it.
@@ -113,7 +124,7 @@ func (w *ward) start(dir string) error {
 	defer close(mayReap)
 	sandbox.OnOwnThread(func() {
 		restore := preferForOOMKill()
-		pid, err := sandbox.Start(w.plan.Sandbox, w.plan.Group, pipes[output.Stdout], pipes[output.Stderr])
+		pid, err := w.plan.start(pipes[output.Stdout], pipes[output.Stderr])
 		restore()
 		w.pid = pid
 		started <- err

@@ -77,6 +77,9 @@ func (b *Board) hear(l *lease, r job.Report) {
 	if r.Healthy && !l.report.Healthy {
 		l.healthyAt = b.now
 	}
+	if r.Healthy && job.Duration(b.now-l.healthyAt) >= l.task.part.Spec.Update.Settle {
+		l.hasSettled = true
+	}
 	if l.report = r; r.State == job.Exited {
 		l.task.finish(r)
 	}
@@ -88,9 +91,9 @@ func (b *Board) renew(l *lease) {
 	if !l.stored() {
 		l.since = b.now // The node has yet to hear of it.
 	}
-	// Files may take any time to fetch. But a relay can arrive, time after time, without its answer reaching the node.
+	// Files and images may take any time to fetch. But a relay can arrive, time after time, without its answer reaching the node.
 	unheard := l.node.remote() && !l.listed
-	if t := l.task; !l.running() && (unheard || len(t.part.versionFor(t.index).Files) == 0) {
+	if t := l.task; !l.running() && (unheard || !t.part.versionFor(t.index).fetches()) {
 		if from = max(l.since, l.node.lastStart); b.now-from >= startPatience && l.notice == "" {
 			l.node.shunned = b.now + shunFor
 			b.giveNotice(l, l.node.name+" took too long to start it", 0)

@@ -34,6 +34,8 @@ type lease struct {
 	abandoned bool       // No leader renews it again: see forgotten.go.
 	healthyAt time.Duration
 
+	hasSettled bool // It has been healthy for its job's Settle.
+
 	notice string // Why the task must stop, if it must.
 	grace  time.Duration
 	stopBy time.Duration // It is not renewed beyond this.
@@ -98,7 +100,12 @@ func (b *Board) grant(l *lease) {
 	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
 	if next.Version != t.Version {
+<<<<<<< HEAD
 		next.Streak = 0
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+		next.FailedStarts = 0
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	t.set(next)
 	t.part.noteNode(n.ownName())

@@ -213,6 +213,7 @@ type NodeStatus struct {
 	Draining bool   `json:"draining,omitempty"`
 	Problem  string `json:"problem,omitempty"`
 	Exposure string `json:"exposure,omitempty"` // See job.Fitness.
+	NoImages bool   `json:"no_images,omitempty"`
 }
 
 // Nodes describes the cell's members, in order of name.
@@ -221,7 +222,7 @@ func (b *Board) Nodes() (nodes []NodeStatus) {
 		status := NodeStatus{
 			Name: n.name, Domain: n.domain, OwnPool: n.ownPool, Pool: n.pool,
 			Leaving: n.leaving(), Live: n.live, Draining: n.draining, Problem: n.fitness.Problem,
-			Used: n.used, Offers: n.fitness.Capacity, Exposure: n.fitness.Exposure,
+			Used: n.used, Offers: n.fitness.Capacity, Exposure: n.fitness.Exposure, NoImages: n.fitness.NoImages != "",
 		}
 		if loan := b.loanOf(n); loan.Pool != "" || status.Leaving > 0 {
 			status.Loan = loan.Name

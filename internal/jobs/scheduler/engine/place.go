@@ -35,7 +35,13 @@ func (b *Board) Place() (offers int) {
 				b.stirred = true
 				return offers
 			}
+<<<<<<< HEAD
 			if c := best(open, l.tasks[0].part, l.Demand); c != nil {
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+			if c := best(pools[l.Pool], l.tasks[0].part, l.Needs); c != nil {
+=======
+			if c := best(pools[l.Pool], l.tasks[0].part, l.Demand); c != nil {
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 				b.offer(l.tasks[0], c.node)
 				c.take(l.Needs, 1)
 				offers++
@@ -68,7 +74,13 @@ func (b *Board) couldServe(d Demand) bool {
 }
 
 func (d Demand) exceeds(other Demand) bool {
+<<<<<<< HEAD
 	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Untrusted || !other.Untrusted)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return d.Pool == other.Pool && covers(d.Needs, other.Needs)
+=======
+	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Image || !other.Image)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func covers(have, needs job.Resources) bool {
@@ -86,7 +98,12 @@ const (
 	unfit
 	shunned
 	clearing
+<<<<<<< HEAD
 	trustedOnly
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	noImages
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	tooSmall
 	shortOfCPU
 	shortOfMemory
@@ -94,8 +111,15 @@ const (
 
 var rejections = [...]string{
 	otherPool: "in another pool", silent: "silent", draining: "draining", unfit: "unfit", shunned: "failing to start tasks",
+<<<<<<< HEAD
 	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
 	trustedOnly: "unable to hide their keys and so only for the jobs of admins",
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
+=======
+	clearing: "still stopping other work", noImages: "unable to run images",
+	tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // rejection filters a node by all but its room.
@@ -117,6 +141,7 @@ func (b *Board) rejection(n *node, pool string) rejection {
 	return accepted
 }
 
+<<<<<<< HEAD
 // admits reports whether a task is trusted enough for the node.
 func (n *node) admits(d Demand) bool { return !d.Untrusted || !n.fitness.TrustedOnly }
 
@@ -124,6 +149,15 @@ func (n *node) shortage(d Demand) rejection {
 	switch free, needs := n.free(), d.Needs; {
 	case !n.admits(d):
 		return trustedOnly
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func (n *node) shortage(needs job.Resources) rejection {
+	switch free := n.free(); {
+=======
+func (n *node) shortage(d Demand) rejection {
+	switch free, needs := n.free(), d.Needs; {
+	case d.Image && n.fitness.NoImages != "":
+		return noImages
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	case !covers(n.fitness.Capacity, needs):
 		return tooSmall
 	case free.CPU < needs.CPU:
@@ -170,6 +204,8 @@ func (b *Board) explain(l *line) string {
 		}
 		if counts[r] += oneIf(n.ownPool != ""); r == unfit {
 			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.Problem)
+		} else if r == noImages {
+			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.NoImages)
 		}
 	}
 	if counts[accepted] > 0 && l.stuck && !b.stirred {

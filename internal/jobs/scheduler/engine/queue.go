@@ -16,14 +16,33 @@ type Demand struct {
 	Pool   string        `json:"pool"`
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
+<<<<<<< HEAD
 
 	Priority  int  `json:"priority,omitempty"`
 	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+=======
+	Image  bool          `json:"image,omitempty"` // The node must be able to run images.
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // DemandOf returns the demand of a job's tasks.
 func DemandOf(spec job.Spec) Demand {
+<<<<<<< HEAD
 	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Priority, spec.Delegation.Untrusted}
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+func DemandOf(spec job.Spec) Demand { return Demand{spec.Pool, spec.Region, spec.Needs()} }
+
+func (t *task) demand() Demand {
+	return Demand{t.part.Spec.Pool, t.part.Spec.Region, t.part.versionFor(t.index).needs}
+=======
+	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Image != ""}
+}
+
+func (t *task) demand() Demand {
+	v := t.part.versionFor(t.index)
+	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, v.Image != ""}
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func (t *task) demand() Demand {

@@ -137,6 +137,9 @@ func (d *Shard) replaySubmission(r Request, stopped bool) (Verdict, error) {
 	if err := d.authorizeReplay(r); err != nil {
 		return "", err
 	}
+	if running {
+		old.FileCount = nil // The request was accepted when a file's count replaced that of an earlier scaling.
+	}
 	isNew := !running && !d.Has(req)
 	if _, err := d.Submit(req); err != nil {
 		return "", err

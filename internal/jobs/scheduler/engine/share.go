@@ -134,7 +134,13 @@ func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
 // front of those that are left, and so on, until it has maxWants, so that tasks of many sizes need not leave one by one.
 func smallestOf(wants []Want) (smallest []Want) {
 	left := slices.SortedFunc(slices.Values(wants), func(a, b Want) int {
+<<<<<<< HEAD
 		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Untrusted)-oneIf(b.Untrusted),
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region),
+=======
+		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Image)-oneIf(b.Image),
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			cmp.Compare(a.Needs.CPU, b.Needs.CPU), cmp.Compare(a.Needs.Memory, b.Needs.Memory))
 	})
 	for len(left) > 0 && len(smallest) < maxWants {
@@ -163,8 +169,31 @@ func (b *Board) Rooms(wants []Want) []Room {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
+<<<<<<< HEAD
 		if !closed {
 			rooms[i].Count = fill(room.openTo(w.Demand), w.Demand, w.Count)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		if closed {
+			continue
+		}
+		for j := range pools[w.Pool] {
+			free := &pools[w.Pool][j].free
+			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
+			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
+			rooms[i].Count += count
+=======
+		if closed {
+			continue
+		}
+		for j := range pools[w.Pool] {
+			if !pools[w.Pool][j].meets(w.Demand) {
+				continue
+			}
+			free := &pools[w.Pool][j].free
+			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
+			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
+			rooms[i].Count += count
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
 	return rooms

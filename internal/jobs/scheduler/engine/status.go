@@ -34,6 +34,9 @@ func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
 		Index: t.index, State: t.publicState(), Cell: t.Cell, Node: node, LeaseEpoch: t.Epoch, Reason: t.Reason,
 		Runs: t.Runs, Failures: t.Failures, ExitCode: t.ExitCode, Version: t.Version,
 	}
+	if t.FailedStarts > 0 && (t.lease == nil || !t.lease.hasSettled) {
+		s.FailedStarts, s.LastFailure = t.FailedStarts, t.Reason
+	}
 	switch t.State {
 	case leased:
 		t.lease.describe(&s)
@@ -120,9 +123,9 @@ func (d *Shard) Status(req adminapi.JobRequest, others []Account, reach Reach) (
 	}
 	s = adminapi.JobStatus{
 		JobSummary: a.Total(reach), Spec: p.Spec, Version: p.versions[0].digest, Updating: len(p.Older) > 0,
-		Tasks: p.fillIn(req.From, &a, reach), Silent: reach.Silent,
+		Tasks: p.fillIn(req.From, &a, reach), Silent: reach.Silent, RolledBack: p.RolledBack,
 	}
-	s.Submitter = p.Spec.Delegation.Submitter
+	s.Submitter, s.ByAdmin = p.Spec.Delegation.Submitter, p.Spec.Delegation.Admin
 	s.Tables = p.Spec.Delegation.Tables
 	s.Spec.Delegation = job.Delegation{} // The spec can then be submitted again as it is.
 	if next := req.From + PageSize; next < p.Spec.Count && p.Final == nil {

@@ -42,7 +42,7 @@ func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
 	}
 }
 
-// An operator scales a harmful version to zero, and then runs the corrected file.
+// An operator scales a harmful version to zero, runs the corrected file, and scales that up.
 func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
 	r, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
 	req.Spec.Kind = job.Service
@@ -52,6 +52,7 @@ func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
 	}
 	req.Spec.Command = job.Command{"corrected"}
 	r.shard.Submit(req)
+	r.shard.Scale("shop", 3)
 	r.pass(2 * TickEvery)
 	status, _ := r.shard.Status(adminapi.JobRequest{Name: "shop"}, nil, Reach{})
 	if status.Counts.Running != 3 {
@@ -85,6 +86,7 @@ func TestACellThatMissedAScaleToZeroStartsOnlyTheNewVersion(t *testing.T) {
 	head.shard.Scale("shop", 0)
 	req.Spec.Command = job.Command{"corrected"}
 	head.shard.Submit(req)
+	head.shard.Scale("shop", 3)
 	guest.Receive(head.shard.HandoffFor(2))
 	guest.Receive(first)
 	p := guest.parts["shop"]

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"strings"
 
@@ -65,8 +66,20 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 		// update, which is how its submitter's token is replaced.
 		spec.Delegation = p.Spec.Delegation
 	}
+<<<<<<< HEAD
 	_, repeated := p.firstAnswer(req)
 	return repeated || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+	return p.repeats(req) || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
+=======
+	if p.Outcome == "" && (p.RolledBack != "" || p.FileCount != nil && !p.keepsCount(spec)) {
+		return p.repeats(req) // Whatever the file has, it ends those.
+	}
+	if p.keepsCount(spec) {
+		spec.Count = p.Spec.Count
+	}
+	return p.repeats(req) || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Outgrows reports whether a spec would update a running service to a version that the nodes which can run the present one
@@ -149,7 +162,7 @@ func (d *Shard) Scale(name string, count int) error {
 		return nil
 	}
 	j := p.Job
-	j.Spec.Count = count
+	j.Spec.Count, j.FileCount = count, cmp.Or(j.FileCount, new(p.Spec.Count))
 	if err := d.checkRoom(p, j.Spec); err != nil {
 		return err
 	}

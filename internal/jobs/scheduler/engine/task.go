@@ -45,6 +45,9 @@ type Task struct {
 	ExitCode *int   `json:"exit_code,omitempty"`
 	Lost     bool   `json:"lost,omitempty"`   // Its node lost the last run, whatever the ExitCode.
 	Reason   string `json:"reason,omitempty"` // Why the last run ended.
+
+	// FailedStarts counts the runs of Version in a row that failed before they had been healthy for the job's Settle.
+	FailedStarts int `json:"failed_starts,omitempty"`
 }
 
 type state string
@@ -215,10 +218,20 @@ func (t *task) finish(r job.Report) {
 		if b.now-l.since >= ranWell {
 			next.Streak = 0
 		}
+<<<<<<< HEAD
 		t.retryAt = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
+||||||| 413acc76 (Return to the tree of 8ccf7e51)
+		t.notBefore = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
+=======
+		next.FailedStarts += oneIf(!isBatch)
+		t.notBefore = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
+>>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if next.Streak, next.Failures = next.Streak+1, next.Failures+1; isBatch && next.Failures > t.part.Spec.Retries {
 			next.State, t.retryAt = failed, 0
 		}
+	}
+	if l.hasSettled {
+		next.FailedStarts = 0
 	}
 	t.set(next)
 	t.reconcile()

@@ -130,7 +130,7 @@ func (r *Recorder) createBackup(load, hold context.Context, dir string) error {
 			cancel(errBackupTooLarge)
 		}
 	}
-	_, err = backup.Create(ctx, pacedFleet{backup.NewRelay(finder), load, hold}, dir, options)
+	_, err = backup.Create(ctx, pacedFleet{backup.NewRelay(finder), load, hold}, backup.Folder(dir), options)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -163,13 +163,13 @@ func (f pacedFleet) Call(ctx context.Context, method string, request, reply any)
 // readBackup verifies a backup as `cellstone backup verify` does, and then takes this recording's rows from it.
 func (r *Recorder) readBackup(dir string, b *Backup) error {
 	quiet := backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}}
-	manifest, err := backup.Verify(r.life, dir, quiet)
+	manifest, err := backup.Verify(r.life, backup.Folder(dir), quiet)
 	if err != nil {
 		return err
 	}
 	b.Cut = int64(manifest.Cut)
 	ours := "{" + r.record.Run
-	err = manifest.ReadRows(dir, b.Table, func(row backup.Row) {
+	err = manifest.ReadRows(r.life, backup.Folder(dir), b.Table, func(row backup.Row) {
 		if key := string(row.Key); strings.HasPrefix(key, ours) {
 			b.Rows = append(b.Rows, BackupRow{
 				Key: key, Value: shortForm(string(row.Value)), Version: int64(row.Version), Expires: row.Expires != 0,

@@ -76,6 +76,11 @@ func (r *Recorder) poll(ctx context.Context, node adminapi.Client) {
 	if err != nil || status.Directory == nil {
 		return
 	}
+	for i := range status.Spans {
+		if status.Spans[i].Table == r.cfg.Group {
+			status.Spans[i].Table = r.cfg.Table
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.Polls = append(r.record.Polls, Poll{

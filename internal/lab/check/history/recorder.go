@@ -33,6 +33,7 @@ type Config struct {
 	Callers []Caller // The search for an order slows down beyond ten or so.
 	Aimed   []Caller // These reach one node each, so they make first attempts only.
 	Table   string
+	Group   string // That of Table, if it is shared. Its spans are recorded as Table's.
 	Seed    uint64
 	Rate    float64 // Requests a second, over all callers.
 	Ranges  int     // About how many the table has.

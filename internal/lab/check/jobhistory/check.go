@@ -39,6 +39,10 @@ type Counts struct {
 	Writes    int `json:"writes"` // That were accepted.
 	Fenced    int `json:"fenced"` // Writes that were sent after a newer lease began, and not accepted.
 
+	// Of the instances and the reruns, so many ran in containers.
+	Containers      int `json:"containers"`
+	ContainerReruns int `json:"container_reruns"`
+
 	// Zombies ran beside their successors because their machines had been frozen.
 	// Overlap is the longest that one outlived the thaw, at most.
 	Zombies int           `json:"zombies"`
@@ -46,8 +50,21 @@ type Counts struct {
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d accepted, %d refused, %d repeats; %d instances, %d reruns, %d zombies; %d writes, %d fenced",
-		c.Accepted, c.Refused, c.Repeats, c.Instances, c.Reruns, c.Zombies, c.Writes, c.Fenced)
+	return fmt.Sprintf("%d accepted, %d refused, %d repeats; %d instances (%d in containers), %d reruns (%d), %d zombies; %d writes, %d fenced",
+		c.Accepted, c.Refused, c.Repeats, c.Instances, c.Containers, c.Reruns, c.ContainerReruns, c.Zombies, c.Writes, c.Fenced)
+}
+
+func (c *Counts) addInstance(p *Process, rerun bool) {
+	c.Instances++
+	if rerun {
+		c.Reruns++
+	}
+	if p.Container {
+		c.Containers++
+	}
+	if p.Container && rerun {
+		c.ContainerReruns++
+	}
 }
 
 // A checker is one pass over a record.

@@ -19,10 +19,7 @@ func (c *checker) checkInstances() {
 	for _, p := range c.Processes {
 		peers := c.byTask[p.task()]
 		if !p.Child {
-			c.Counts.Instances++
-			if peers[0].Instance != p.Instance {
-				c.Counts.Reruns++
-			}
+			c.Counts.addInstance(p, peers[0].Instance != p.Instance)
 		}
 		if twin := first(peers, func(q *Process) bool { return q.Epoch == p.Epoch }); twin.Instance != p.Instance {
 			c.Findings.Add(LeaseReused, "%v is not the same instance as %v", p, twin)

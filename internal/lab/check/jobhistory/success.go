@@ -72,7 +72,7 @@ func (c *checker) checkClaim(claim successClaim) {
 	unrelated := func(r canary.Receipt) bool { return !claim.isAbout(r.Identity) }
 	receipts := slices.DeleteFunc(slices.Clone(c.Receipts), unrelated)
 	if len(receipts) == 0 {
-		evidence = append(evidence, "there is no receipt, so it was killed or never started")
+		evidence = append(evidence, "there is no receipt, so it was killed or never started, or ran in a container")
 	}
 	check := FalseSuccess
 	for _, r := range receipts {

@@ -117,6 +117,9 @@ func Up(t testing.TB, spec localfleet.Spec) *localfleet.Fleet {
 	spec.Tethered = true
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
+	if _, isBenchmark := t.(*testing.B); !isBenchmark {
+		spec.NodeFlags = append([]string{localfleet.EveryNodeLeads}, spec.NodeFlags...)
+	}
 	fleet, err := localfleet.Up(ctx, Dir(t), spec)
 	if err != nil {
 		t.Fatal(err)

@@ -61,7 +61,8 @@ func (c *Chronicle) Learn(m *fleet.Map) (news []fleet.Span) {
 		}
 	}
 	sameEra := m.Era == c.Map.Era && slices.Equal(m.Heard, c.Map.Heard)
-	if len(news) > 0 || !sameEra || !slices.EqualFunc(m.Cells, c.Map.Cells, func(a, b fleet.Cell) bool { return a.Revision == b.Revision }) {
+	sameTables := slices.Equal(m.SharedTables, c.Map.SharedTables)
+	if len(news) > 0 || !sameEra || !sameTables || !slices.EqualFunc(m.Cells, c.Map.Cells, func(a, b fleet.Cell) bool { return a.Revision == b.Revision }) {
 		c.Map = c.Map.Merge(m)
 	}
 	return news

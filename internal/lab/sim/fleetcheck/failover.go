@@ -163,11 +163,16 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 // checkRuns checks that what each new home lacks is one run of writes, no longer than
 // was stated.
 func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Follower]*answer) error {
-	gaps := map[chain]*answer{} // Each writer's first loss.
+	// A span that a partial failover leaves at its home keeps its writes, and a later failover cuts it elsewhere.
+	type cutChain struct {
+		chain
+		by fleet.FailoverID
+	}
+	gaps := map[cutChain]*answer{} // Each writer's first loss.
 	for _, w := range c.writes {
 		for _, ack := range w.runs {
 			r, failed := c.retiredCopyOf(ack)
-			key, lost := chain{r.NewHome.Stream, w.Writer}, dropped[ack.items[0]]
+			key, lost := cutChain{chain{r.NewHome.Stream, w.Writer}, r.Failover}, dropped[ack.items[0]]
 			if lost {
 				if err := c.checkLength(r, firstLost[r.NewHome], ack); err != nil {
 					return err

@@ -21,6 +21,8 @@ type List struct {
 	Position      keyspace.Position
 	Writes        int
 
+	Shared string // The table that clients name, if Table is a group of shared tables.
+
 	answers []*answer // In order of time.
 	final   *answer   // The last to a read at home.
 }
@@ -33,13 +35,20 @@ const (
 	sharedKey   = 'x'
 )
 
-// NewList starts a list.
+// NewList starts a list. The shared tables of a group all use the same keys.
 func (c *Chronicle) NewList(table string) *List {
 	l := &List{Table: table, Prefix: fmt.Sprintf("{%s.%d}/", table, len(c.Lists))}
+	if shared, ok := c.Map.SharedTable(table); ok {
+		earlier := slices.DeleteFunc(slices.Clone(c.Lists), func(other *List) bool { return other.Shared != table })
+		l = &List{Table: shared.Group, Shared: table, Prefix: fmt.Sprintf("{shared.%d}/", len(earlier))}
+	}
 	l.Position = keyspace.PositionOf([]byte(l.Prefix))
 	c.Lists = append(c.Lists, l)
 	return l
 }
+
+// TableName returns the table that clients name.
+func (l *List) TableName() string { return cmp.Or(l.Shared, l.Table) }
 
 // In reports whether a span holds the list.
 func (l *List) In(s fleet.Span) bool {

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -49,5 +50,17 @@ func (m *cpuMeter) read(ctx context.Context) {
 			m.seconds += now.CPUSeconds - before.CPUSeconds
 		}
 		m.last[now.Node] = now
+	}
+}
+
+// MeterCPU adds up the servers' CPU time until stop is called, which returns the seconds.
+func MeterCPU(ctx context.Context, target Target) (stop func() float64) {
+	m, closed := newCPUMeter(ctx, target), make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() { m.run(ctx, closed) })
+	return func() float64 {
+		close(closed)
+		running.Wait()
+		return m.seconds
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cellstone/cellstone/examples/checkout/shop"
+	"github.com/cellstone/cellstone/examples/saga"
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/check/jobhistory"
 	"github.com/cellstone/cellstone/internal/lab/workload/jobload/canary"
@@ -32,6 +32,9 @@ type Plan struct {
 	job.Spec
 	Brief    bool // Its tasks finish at once. Others work until they are told.
 	Stubborn bool // They ignore notice.
+
+	// If the Load has an image, the jobs of one name run in it and outside it by turns. With PreferImage, all run in it.
+	PreferImage bool
 }
 
 // Brief is a job of one small task.
@@ -50,12 +53,12 @@ func Standing(name string, count int) Plan {
 	return p
 }
 
-// Shop is the checkout example, as a service. It asks for memory and hardly any CPU,
+// Shop is the shop of examples/saga, as a service. It asks for memory and hardly any CPU,
 // so that it would fit beside Standing tasks if nothing kept the pools apart.
 func Shop(count int, memory job.Bytes) Plan {
 	p := Standing("shop", count)
 	p.Kind, p.Pool, p.CPU, p.Memory = job.Service, cell.PoolCheckout, 0, memory
-	p.Ports, p.Health = []string{"http"}, &job.Health{HTTP: shop.HealthPath}
+	p.Ports, p.Health = []string{"http"}, &job.Health{HTTP: saga.HealthPath}
 	return p
 }
 
@@ -78,8 +81,14 @@ type Job struct {
 func (l *Load) Submit(plan Plan) *Job {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	plan.Name, plan.Command = fmt.Sprintf("%s-%d", plan.Name, len(l.jobs)+1), job.Command{l.program, "drill", "probe", l.Addr()}
-	plan.Env = map[string]string{canary.ReceiptsVariable: l.receiptsDir()}
+	program := l.program
+	l.counts[plan.Name]++
+	if l.cfg.Image != "" && (plan.PreferImage || l.counts[plan.Name]%2 == 1) {
+		plan.Image, program = l.cfg.Image, programInImage
+	} else {
+		plan.Env = map[string]string{canary.ReceiptsVariable: l.receiptsDir()}
+	}
+	plan.Name, plan.Command = fmt.Sprintf("%s-%d", plan.Name, len(l.jobs)+1), job.Command{program, "drill", "probe", l.Addr()}
 	j := &Job{Name: plan.Name, load: l, plan: plan, request: adminapi.SubmitRequest{Spec: plan.Spec, RequestID: rand.Text()}}
 	j.record = &jobhistory.Job{Name: plan.Name, Pool: plan.Pool, Tasks: plan.Count, Service: plan.Kind == job.Service}
 	l.jobs[j.Name] = j

@@ -39,6 +39,9 @@ type Config struct {
 	Binary    string                   // The cellstone program; the default is the running one.
 	Listeners func() []adminapi.Client // The nodes that may be asked just now.
 
+	// Image is that of a Registry. If it is set, some jobs run in it: see Plan.PreferImage.
+	Image string
+
 	// Tasks that write do so this often, to one key with each tag.
 	Table      string
 	Tags       []string
@@ -59,13 +62,17 @@ type Load struct {
 
 	mu     sync.Mutex
 	jobs   map[string]*Job
+	counts map[string]int          // Of the jobs, by their plans' names.
 	leases map[task][]canary.Hello // Whose credentials have yet to be tried.
 	cues   map[string]canary.Cue   // By instance.
 }
 
 // Start begins the arrivals.
 func Start(cfg Config) (_ *Load, err error) {
-	l := &Load{cfg: cfg, closing: make(chan struct{}), jobs: map[string]*Job{}, leases: map[task][]canary.Hello{}, cues: map[string]canary.Cue{}}
+	l := &Load{
+		cfg: cfg, closing: make(chan struct{}),
+		jobs: map[string]*Job{}, counts: map[string]int{}, leases: map[task][]canary.Hello{}, cues: map[string]canary.Cue{},
+	}
 	if l.program, err = publish(cfg.Binary); err != nil {
 		return nil, err
 	}

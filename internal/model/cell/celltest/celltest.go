@@ -9,6 +9,7 @@ package celltest
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -107,8 +108,10 @@ func (c *Cell) split(left *Range, split cell.Split) {
 		panic(fmt.Sprintf("range ID %d was given out twice", split.Right))
 	}
 	left.Generation++
-	left.Bytes, left.Load = left.Bytes/2, left.Load/2
-	right := &Range{Range: left.Range, Leader: left.Leader, Term: 1, Bytes: left.Bytes, Load: left.Load}
+	share := math.Round(1000*float64(left.Bounds.Last-split.At)/float64(left.Bounds.Last-left.Bounds.First)) / 1000
+	right := &Range{Range: left.Range, Leader: left.Leader, Term: 1}
+	right.Bytes, right.Load = uint64(share*float64(left.Bytes)), int(share*float64(left.Load))
+	left.Bytes, left.Load = left.Bytes-right.Bytes, left.Load-right.Load
 	right.ID = split.Right
 	left.Bounds, right.Bounds = left.Bounds.SplitAt(split.At)
 	c.Ranges = append(c.Ranges, right)

@@ -21,7 +21,7 @@ type Cell struct {
 	Aloof bool          // It hears no calls, but its own agents reach its rows.
 	Delay time.Duration // Each way. The default is a millisecond.
 
-	rows map[string]kv.Item
+	Rows Rows
 }
 
 // A World runs all its agents on one clock.
@@ -80,25 +80,18 @@ func (w *World) Exec(name string, cmd kv.Command, timeout time.Duration, done fu
 // Ranges implements actor.World.
 func (w *World) Ranges(_ string, _ keyspace.TableID, done func([]keyspace.Bounds)) { done(nil) }
 
-// run knows as much of the store as an actor.Record needs.
 func (c *Cell) run(t *actor.Task, cmd kv.Command) kv.Result {
 	op := cmd.Ops[0]
-	row := c.rows[string(op.Key)]
 	switch {
 	case op.Kind == kv.Call:
 		return c.Methods.Serve(t, &cmd)
 	case op.Kind == kv.Control && c.Control != nil:
 		return c.Control(cmd)
-	case op.Kind != kv.Get && op.If.Version != row.Version:
-		return kv.Result{Code: kv.ConditionFailed}
-	case op.Kind == kv.Put:
-		if row = (kv.Item{Found: true, Value: op.Value, Version: row.Version + 1}); c.rows == nil {
-			c.rows = map[string]kv.Item{}
-		}
-		c.rows[string(op.Key)] = row
 	}
-	return kv.Result{Items: []kv.Item{row}, Cold: c.Cold}
+	result := c.Rows.Exec(cmd, 0)
+	result.Cold = c.Cold
+	return result
 }
 
 // Wipe forgets the cell's rows.
-func (c *Cell) Wipe() { c.rows = nil }
+func (c *Cell) Wipe() { c.Rows = Rows{} }

@@ -22,7 +22,9 @@ const (
 )
 
 // services has the checks for each name that a caller may ask about. The empty name stands for the whole server.
-var services = map[string][]check{"": ready, cellstonev1connect.StoreServiceName: ready, "liveness": live}
+var services = map[string][]check{
+	"": ready, cellstonev1connect.StoreServiceName: ready, cellstonev1connect.InventoryServiceName: ready, "liveness": live,
+}
 
 func (p *patient) grpcHandler() http.Handler {
 	noGzip := connect.WithCompression("gzip", nil, nil) // Its buffers are far larger than a stranger's request may cost.

@@ -147,6 +147,9 @@ func (r *run) randomCommand(tag string) kv.Command {
 	}
 	if cmd.Writes() && r.IntN(4) > 0 {
 		cmd.ID = kv.RequestID{Born: pick(r, r.now.Wall, r.now.Wall, 0), Session: 1 + r.Uint64N(2), Seq: r.Uint64()}
+		if !cmd.ID.Dated() && cmd.ID.Session == 2 {
+			cmd.ID.Session = cmd.ID.Seq // As random as the hash of a caller's string.
+		}
 	}
 	return cmd
 }

@@ -26,8 +26,8 @@ type node struct {
 	jobs    []*job
 
 	// At most one job of each of these kinds is under way. Nothing else is applied during a slow apply.
-	slowApply, filterBuild, install *job
-	slowRange                       cell.RangeID // The range whose update slowApply is applying.
+	slowApply, collection, install *job
+	slowRange                      cell.RangeID // The range whose update slowApply is applying.
 }
 
 // A job is background work that has not finished.
@@ -51,11 +51,10 @@ func (n *node) open() {
 	*n = node{run: r, name: n.name, disk: n.disk, runner: new(interleave.Runner), applied: map[cell.RangeID]uint64{}}
 	var err error
 	n.store, err = store.Open(store.Options{
-		FS: n.disk, Dir: "store", CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		FS: n.disk, Dir: "store", CacheSize: r.cacheSize, Logger: slog.New(slog.DiscardHandler),
 		Failed:      func(err error) { panic(err) },
 		Interleaver: n.runner,
-
-		AlwaysFilterFiles: r.filterFiles,
+		BulkSize:    pick(r, 1, 1, 2000, math.MaxInt),
 	})
 	r.must(err)
 	states, _, err := n.store.Replicas()
@@ -145,7 +144,7 @@ func (n *node) startIfIdle(name string, work func() error) {
 
 func (r *run) startBufferFlush() {
 	n := r.anyNode()
-	n.startIfIdle("a flush of the largest buffer", n.store.Spill)
+	n.startIfIdle("a flush of the buffers", n.store.Spill)
 }
 
 func (r *run) startSync() {
@@ -172,12 +171,18 @@ func (r *run) startPrefetch() {
 	n.startIfIdle("a prefetch of "+tag, func() error { return s.Fetch(misses) })
 }
 
-func (r *run) startFilterBuild() {
-	n, p := r.anyNode(), positionOf(pick(r, r.tags...))
+func (r *run) startFilterLoad() {
+	n := r.anyNode()
 	s := n.store
-	if n.filterBuild == nil {
-		work := func() error { return s.BuildFilter(context.Background(), r.table, p) }
-		n.filterBuild = n.start("a filter build", work, func() { n.filterBuild = nil })
+	n.startIfIdle("a load of the filters", func() error { return s.LoadFilters(context.Background()) })
+}
+
+func (r *run) startCollection() {
+	n := r.anyNode()
+	s := n.store
+	if n.collection == nil {
+		work := func() error { return s.CollectRetryFiles(context.Background()) }
+		n.collection = n.start("a collection of retry files", work, func() { n.collection = nil })
 	}
 }
 

@@ -33,8 +33,9 @@ const (
 // heldPoints are the points at which the runs must, between them, have held some work while a batch was evaluated.
 var heldPoints = []store.Point{
 	store.BufferFrozen, store.BatchCommitted, store.IteratorsClosed, store.CacheUpdated, store.BuffersFlushed,
-	store.SplitCommitted, store.ReplicaDropped, store.SnapshotAdded, store.ExportBegun, store.FilterSized,
-	store.FilterBegun, store.FilterFilled, store.PrefetchBegun, store.PrefetchRead, store.PartCompacted,
+	store.SplitCommitted, store.ReplicaDropped, store.SnapshotAdded, store.ExportBegun, store.MemtableFlushed,
+	store.PrefetchBegun, store.PrefetchRead, store.PartCompacted,
+	store.RetryFilesCounted,
 }
 
 func TestTheStoreAndEvaluatorAgreeWithAMap(t *testing.T) {
@@ -74,7 +75,7 @@ func TestTheStoreAgreesWithAMapWhenItsFiltersAreOnTheDisk(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+1)/2; seed++ {
 		runs.Go(func() error {
 			r := newRun(seed)
-			r.filterFiles = true
+			r.cacheSize = 64 // No filter fits.
 			if failure := r.play(); failure != "" {
 				t.Errorf("seed %d failed: %s\nreplay it with: go test ./internal/storage/store/modeltest -run OnTheDisk -seed %d -seeds 1",
 					seed, failure, seed)
@@ -95,7 +96,7 @@ type run struct {
 	ranges []*rangeLog // In the order of their IDs, from 1.
 	nodes  [2]*node
 
-	filterFiles bool // The stores keep their Bloom filters on the disk.
+	cacheSize int64
 
 	steps []string
 	held  map[store.Point]int
@@ -103,7 +104,7 @@ type run struct {
 
 func newRun(seed uint64) *run {
 	const start kv.Timestamp = 1_800_000_000_000_000
-	return &run{Rand: rand.New(rand.NewPCG(seed, 0)), now: eval.Time{Wall: start}, held: map[store.Point]int{}}
+	return &run{Rand: rand.New(rand.NewPCG(seed, 0)), now: eval.Time{Wall: start}, held: map[store.Point]int{}, cacheSize: 1 << 20}
 }
 
 // An action is one kind of step. Its weight says how often it is taken.
@@ -127,8 +128,9 @@ func (r *run) actions() []action {
 		{optional(6), r.checkSomeReplica},
 		{optional(5), r.scan},
 		{optional(6), r.startPrefetch},
-		{optional(3), r.startFilterBuild},
+		{optional(3), r.startFilterLoad},
 		{optional(4), r.backUp},
+		{optional(4), r.startCollection},
 		{optional(2), r.pull},
 		{optional(2), r.changeLeader},
 		{optional(2), r.startSnapshot},

@@ -8,7 +8,7 @@ export CELLSTONE_ADDR=127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403
 for n in 1 2 3; do
 	mkdir "$work/n$n" && mount -t tmpfs -o size=300M,mode=755 tmpfs "$work/n$n" && mkdir -m 1777 "$work/n$n/tmp" || exit 2
 	unshare --mount --propagation private sh -c 'mount --bind "$0" /var/tmp && exec "$@"' "$work/n$n/tmp" \
-		cellstone node run --insecure --no-cgroups --name "n$n" --domain "rack-$n" --listen "127.0.0.1:740$n" --join "$CELLSTONE_ADDR" \
+		cellstone node run --ranges-per-node=2 --insecure --no-cgroups --name "n$n" --domain "rack-$n" --listen "127.0.0.1:740$n" --join "$CELLSTONE_ADDR" \
 		--data-dir "$work/n$n/data" --min-free-space 64MiB >"$work/log-$n" 2>&1 &
 done
 sleep 1

@@ -59,6 +59,7 @@ func BenchmarkLoad(b *testing.B) {
 	target := &Target{poll: new(poll), table: "default", cfg: client.Config{Dial: dialCounted}}
 	target.seeds = startMock(b)
 	target.nodes.Store(new([]string))
+	target.ids.Store(&map[uint64]bool{0: true})
 	target.ranges.Store(&[]client.Range{{Last: 1<<64 - 1}})
 	cfg.OnProgress = func(p checkout.Progress) {
 		if p.Elapsed == 0 {

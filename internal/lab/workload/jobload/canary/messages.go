@@ -24,6 +24,8 @@ type Identity struct {
 	Child    bool   `json:"child,omitempty"`
 	PID      int    `json:"pid"`
 	Port     string `json:"port,omitempty"`
+
+	Container bool `json:"container,omitempty"`
 }
 
 // Orders are the answer to a Hello.
@@ -34,7 +36,7 @@ type Orders struct {
 
 	Child    bool `json:"child"`    // Start a child, in a session of its own, that only ticks.
 	Stubborn bool `json:"stubborn"` // Ignore notice, and so use up the grace period.
-	Shop     bool `json:"shop"`     // Serve the checkout example on the port named http.
+	Shop     bool `json:"shop"`     // Serve the shop of examples/saga on the port named http.
 }
 
 // A Heartbeat is the observer's time, which a probe sends straight back.

@@ -25,11 +25,14 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/examples/checkout/shop"
+	"github.com/cellstone/cellstone/examples/saga"
 )
 
 // parentVariable gives a child the instance that it belongs to.
 const parentVariable = "PROBE_PARENT"
+
+// ImageVariable is set by the probe's image, and by nothing else.
+const ImageVariable = "PROBE_IN_IMAGE"
 
 // A probe is one process of a task.
 type probe struct {
@@ -77,7 +80,7 @@ func introduce() (Hello, error) {
 	}
 	id := Identity{
 		Job: os.Getenv("CELLSTONE_JOB"), Task: task, Epoch: epoch, Node: os.Getenv("CELLSTONE_NODE"),
-		PID: os.Getpid(), Port: os.Getenv("CELLSTONE_PORT_HTTP"),
+		PID: os.Getpid(), Port: os.Getenv("CELLSTONE_PORT_HTTP"), Container: os.Getenv(ImageVariable) != "",
 	}
 	if id.Instance, id.Child = os.LookupEnv(parentVariable); !id.Child {
 		id.Instance = rand.Text()
@@ -134,7 +137,7 @@ func (p *probe) serve(ctx context.Context, table *client.Table) error {
 	if err != nil {
 		return err
 	}
-	return shop.Serve(ctx, listener, table)
+	return saga.Serve(ctx, listener, table)
 }
 
 func (p *probe) echo() error {

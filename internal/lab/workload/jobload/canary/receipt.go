@@ -10,7 +10,7 @@ import (
 // ReceiptsVariable is the environment variable that names the folder for receipts.
 const ReceiptsVariable = "PROBE_RECEIPTS"
 
-// A Receipt is a file in which a probe says how it is about to exit. A probe that was killed leaves none.
+// A Receipt is a file in which a probe says how it is about to exit. A probe that was killed, or is in a container, leaves none.
 //
 // It depends neither on the connection to the observer nor on the node. So if a task is said to have succeeded and the
 // observer has no report of that, the receipt shows which of the two is wrong.

@@ -1,0 +1,96 @@
+//go:build e2e
+
+package main
+
+import (
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
+)
+
+const withDNS = "--node-flag=--dns-listen=127.0.0.1:0"
+
+// balanceService starts HAProxy for a service, and returns its address. The header Task-Addr says which task answered.
+func (sh shell) balanceService(service string) string {
+	nodes, err := sh.fleet().Nodes()
+	sh.must(err)
+	log, err := os.ReadFile(nodes[0].LogFile)
+	sh.must(err)
+	resolver := regexp.MustCompile(`answering DNS.* addr=(\S+)`).FindSubmatch(log)[1]
+	config, err := os.ReadFile("../../deploy/haproxy/service.cfg")
+	sh.must(err)
+	config = append(config, "    http-response set-header Task-Addr %si:%sp\n"...)
+	return sh.startHAProxy(config, "SERVICE_BIND=fd@3", "SERVICE="+service, "CELLSTONE_DNS="+string(resolver))
+}
+
+func TestHAProxyFindsAServiceByDNS(t *testing.T) {
+	sh := newFleet(t, "--cells=1", "--nodes=3", "--batch=1", withDNS)
+	balancer := sh.balanceService("web")
+
+	awaitTasks := func(want ...string) {
+		sh.eventually("HAProxy uses just the tasks "+strings.Join(want, " "), func() bool {
+			answered := map[string]bool{}
+			for range 12 {
+				resp, err := http.Get("http://" + balancer + "/task")
+				sh.must(err)
+				body, _ := io.ReadAll(resp.Body)
+				resp.Body.Close()
+				answered[string(body)] = true
+			}
+			return slices.Equal(slices.Sorted(maps.Keys(answered)), want)
+		})
+	}
+	sh.withStdin(`{name: web, kind: service, count: 2, ports: http, health: {http: /task},
+  command: 'printf $CELLSTONE_TASK > task; exec python3 -m http.server --bind $CELLSTONE_HOST $CELLSTONE_PORT_HTTP'}`).ok("job", "run", "-")
+	awaitTasks("0", "1")
+	sh.ok("job", "scale", "web", "3")
+	awaitTasks("0", "1", "2")
+	sh.ok("job", "scale", "web", "1")
+	awaitTasks("0")
+}
+
+func TestHAProxyBalancesTheCheckoutExample(t *testing.T) {
+	const stock, tasks = 100_000, 3
+	dir := scratch(t)
+	if out, err := gocmd.Command(t.Context(), "build", "-o", dir, "../../examples/checkout").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	sh := newFleet(t, "--nodes=3", "--batch=0", withDNS)
+	sh.ok("inventory", "create", "default")
+	sh.ok("stock", "add", "mug", "--by="+strconv.Itoa(stock))
+	spec, err := os.ReadFile("../../examples/checkout/job.yaml")
+	sh.must(err)
+	sh.withStdin(strings.NewReplacer("/usr/local/bin", dir, "count: 6", "count: "+strconv.Itoa(tasks)).Replace(string(spec))).ok("job", "run", "-")
+	balancer := sh.balanceService("checkout")
+
+	orders, sellers := 0, map[string]bool{}
+	sh.eventually("every task has taken an order", func() bool {
+		url := "http://" + balancer + "/orders/" + strings.TrimSpace(sh.text("cart", "new").exits(0).stdout)
+		sh.eventually("the order is placed", func() bool {
+			req, err := http.NewRequest(http.MethodPut, url, strings.NewReader(`[{"item":"mug","quantity":1}]`))
+			sh.must(err)
+			resp, err := http.DefaultClient.Do(req)
+			if err != nil {
+				return false
+			}
+			resp.Body.Close()
+			if resp.StatusCode == http.StatusOK {
+				sellers[resp.Header.Get("Task-Addr")] = true
+			}
+			return resp.StatusCode == http.StatusOK
+		})
+		orders++
+		return len(sellers) >= tasks
+	})
+	if left := strings.TrimSpace(sh.text("stock", "get", "mug").exits(0).stdout); left != strconv.Itoa(stock-orders) {
+		t.Errorf("%s mugs of %d are left after %d orders", left, stock, orders)
+	}
+}

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/client"
+)
+
+func (a *app) cartCommand() *cobra.Command {
+	return noun("cart", "Hold, place, cancel and read carts",
+		a.cartNewCommand(), a.cartHoldCommand(), a.cartPlaceCommand(), a.cartCancelCommand(), a.cartGetCommand())
+}
+
+// onInventory completes a command that works on one inventory. Its action, such as "place cart", is for errors.
+func (a *app) onInventory(cmd *cobra.Command, action string, run func(context.Context, *client.Inventory, []string) error) *cobra.Command {
+	name := cmd.Flags().String("inventory", client.DefaultInventory, "the inventory's `name`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := a.connect()
+		if err == nil {
+			defer c.Close()
+			err = run(cmd.Context(), c.Inventory(*name), args)
+		}
+		if len(args) > 0 {
+			return cannot(action+" "+brief(args[0]), err)
+		}
+		return cannot(action, err)
+	}
+	return cmd
+}
+
+func (a *app) cartNewCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "new", Short: "Make an id for a cart in your own cell", Args: cobra.NoArgs}
+	return a.onInventory(cmd, "make a cart's id", func(ctx context.Context, inv *client.Inventory, _ []string) error {
+		id, err := inv.NewCartID(ctx)
+		if err != nil {
+			return err
+		}
+		return a.say(fields{"id": id}, "%s", id)
+	})
+}
+
+func (a *app) cartHoldCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "hold ID ITEM=N...", Short: "Hold units for a time, in place of those that the cart holds", Args: cobra.MinimumNArgs(2),
+		Example: "  id=$(cellstone cart new)\n  cellstone cart hold $id mug=2 tea=1 --for 15m",
+	}
+	holdFor := cmd.Flags().Duration("for", client.DefaultHold, "how long the hold lasts")
+	return a.onInventory(cmd, "hold cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
+		lines, err := parseCartLines(args[1:])
+		if err != nil {
+			return err
+		}
+		cart, err := inv.Hold(ctx, args[0], lines, *holdFor)
+		return a.printCart(args[0], cart, err)
+	})
+}
+
+func (a *app) cartPlaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "place ID [ITEM=N...]", Short: "Make a cart an order, of these lines or else of those that it holds", Args: cobra.MinimumNArgs(1),
+		Example: "  id=$(cellstone cart new)\n  cellstone cart place $id mug=2 tea=1 --order 'invoice 42'",
+	}
+	order := cmd.Flags().String("order", "", "your own `text`, to store with the order")
+	waitRemote := cmd.Flags().Bool("wait-remote", false, "wait until the standby has the order")
+	return a.onInventory(cmd, "place cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
+		lines, err := parseCartLines(args[1:])
+		if err != nil {
+			return err
+		}
+		var wait client.Option
+		if *waitRemote {
+			wait = client.WaitRemote()
+		}
+		cart, err := inv.Place(ctx, args[0], lines, []byte(*order), wait)
+		return a.printCart(args[0], cart, err)
+	})
+}
+
+func (a *app) cartCancelCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cancel ID", Short: "Free the units of a hold or an order", Args: cobra.ExactArgs(1)}
+	return a.onInventory(cmd, "cancel cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
+		cart, err := inv.Cancel(ctx, args[0])
+		return a.printCart(args[0], cart, err)
+	})
+}
+
+func (a *app) cartGetCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "get ID", Short: "Read a cart", Args: cobra.ExactArgs(1)}
+	return a.onInventory(cmd, "get cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
+		cart, err := inv.Cart(ctx, args[0])
+		return a.printCart(args[0], cart, err)
+	})
+}
+
+// parseCartLines splits each argument at its last equals sign, since an item's name may have one too.
+func parseCartLines(args []string) (lines []client.Line, err error) {
+	for _, arg := range args {
+		at := strings.LastIndexByte(arg, '=')
+		quantity, err := strconv.ParseInt(arg[at+1:], 10, 64)
+		if at < 0 || err != nil {
+			return nil, badUsage("a line is ITEM=N, where N is a whole number of 64 bits, and not %s", brief(arg))
+		}
+		lines = append(lines, client.Line{Item: arg[:at], Quantity: quantity})
+	}
+	return lines, nil
+}
+
+func (a *app) printCart(id string, cart client.Cart, err error) error {
+	if err != nil {
+		return a.printUnmet(fields{"id": id}, err)
+	}
+	object := fields{"id": id, "applied": true, "state": cart.State, "lines": list(cart.Lines), "duplicate": cart.Duplicate}
+	setText(object, "order", cart.Order)
+	text := string(cart.State)
+	if !cart.Expires.IsZero() {
+		object["expires"] = cart.Expires.UTC().Format(time.RFC3339Nano)
+	}
+	if cart.State == client.CartHeld {
+		text += " until " + cart.Expires.UTC().Format(time.RFC3339)
+	}
+	for _, line := range cart.Lines {
+		text += fmt.Sprintf("\n  %s=%d", line.Item, line.Quantity)
+	}
+	if len(cart.Order) > 0 {
+		text += fmt.Sprintf("\n  order %q", cart.Order)
+	}
+	if cart.ShardClosed {
+		object["shard_closed"] = true
+		a.progress("The cart's cell was failed over. Later changes may be missing until its shard reopens.")
+	}
+	return a.say(object, "%s", text)
+}
+
+// printUnmet prints the answer to an inventory's call whose condition failed. It returns any error as a failure.
+func (a *app) printUnmet(object fields, err error) error {
+	unmet, ok := errors.AsType[*client.Error](err)
+	if !ok || unmet.Outcome != client.ErrConditionFailed {
+		return err
+	}
+	object["applied"], object["reason"] = false, unmet.Code
+	if errors.Is(err, client.ErrSoldOut) {
+		object["item"], object["available"] = unmet.Item, unmet.Available
+	}
+	return errors.Join(a.print(object, func(io.Writer) {}), classify(err))
+}

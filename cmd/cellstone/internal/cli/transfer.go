@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/transfer"
+	"github.com/cellstone/cellstone/internal/transfer/rowfile"
+)
+
+// A transferRun is one run of `export` or `import`.
+type transferRun struct {
+	app     *app
+	options func() []client.Option
+
+	format, prefix string
+	rate           int
+	ifAbsent       bool
+
+	rows, kept atomic.Int64
+}
+
+func (a *app) exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "export FILE", Short: "Write a table's keys to a JSON Lines or CSV file", Args: cobra.ExactArgs(1),
+		Long: `Every key that exists throughout is written once, in no promised order. It is
+not a snapshot; for that, see backup. FILE is replaced only once the export is
+whole, and - is the standard output.`,
+		Example: "  cellstone export orders.jsonl --prefix order:\n  cellstone export stock.csv --table stock",
+	}
+	r := &transferRun{app: a, options: optionFlags(cmd, "remote", "max-lag")}
+	cmd.Flags().StringVar(&r.prefix, "prefix", "", "only the keys that start with this `text`")
+	return r.command(cmd, r.export)
+}
+
+func (a *app) importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "import FILE", Short: "Put the keys of a JSON Lines or CSV file in a table", Args: cobra.ExactArgs(1),
+		Long: `A line is {"key":"a","value":"b"}, and a CSV file has the columns key and value.
+A file is checked whole before anything is written. The standard input, which
+is -, and pipes are written as they are read. After a failure, run it again.`,
+		Example: "  cellstone import prices.csv --table prices\n  cellstone import orders.jsonl --if-absent",
+	}
+	r := &transferRun{app: a, options: optionFlags(cmd, "wait-remote")}
+	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "leave the keys that exist as they are")
+	return r.command(cmd, r.importFile)
+}
+
+func (r *transferRun) command(cmd *cobra.Command, run func(context.Context, transfer.Transfer, string, rowfile.Format) error) *cobra.Command {
+	cmd.Flags().StringVar(&r.format, "format", "", "the file's `kind`, jsonl or csv (default: csv if its name ends in .csv)")
+	cmd.Flags().IntVar(&r.rate, "rate", 250_000, "the most `rows` in a second")
+	return r.app.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
+		format := cmp.Or(rowfile.Format(r.format), rowfile.FormatOf(args[0]))
+		switch {
+		case format != rowfile.JSONLines && format != rowfile.CSV:
+			return badUsage("--format is jsonl or csv, and not %q", format)
+		case r.rate < 1:
+			return badUsage("--rate must be above zero")
+		}
+		defer debug.SetGCPercent(debug.SetGCPercent(600)) // The heap is so small that it would be collected every few thousand rows.
+		count := func(rows, kept int) {
+			r.rows.Add(int64(rows))
+			r.kept.Add(int64(kept))
+		}
+		return run(ctx, transfer.Transfer{Table: table, Options: r.options(), Rate: r.rate, IfAbsent: r.ifAbsent, Progress: count}, args[0], format)
+	})
+}
+
+// withProgress shows the count of rows while work runs.
+func (r *transferRun) withProgress(work func() error) error {
+	const every = 2 * time.Second
+	done := make(chan struct{})
+	var showing sync.WaitGroup
+	defer showing.Wait()
+	defer close(done)
+	showing.Go(func() {
+		for shown, ticks := int64(0), time.Tick(every); ; {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+				rows := r.rows.Load()
+				r.app.progress(fmt.Sprintf("%s so far, at %.0f a second", count(rows, "row"), float64(rows-shown)/every.Seconds()))
+				shown = rows
+			}
+		}
+	})
+	return work()
+}
+
+func (r *transferRun) export(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
+	write := func(out *checkedWriter) error {
+		if err := r.withProgress(func() error { return t.Export(ctx, r.prefix, format.NewWriter(out)) }); err != nil {
+			return err
+		}
+		return out.Sync()
+	}
+	if name == "-" {
+		r.app.printed = true // The rows are all of the output, so a failure must add no object to them.
+		return write(r.app.stdout)
+	}
+	if err := writeWhole(name, write); err != nil {
+		return err
+	}
+	rows := r.rows.Load()
+	return r.app.say(fields{"file": name, "rows": rows}, "Exported %s to %s.", count(rows, "row"), name)
+}
+
+// writeWhole replaces a file only if write succeeds. A pipe, a device or a link is written in place.
+func writeWhole(name string, write func(*checkedWriter) error) error {
+	if info, err := os.Lstat(name); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(name, os.O_WRONLY|os.O_TRUNC, 0)
+		if err != nil {
+			return badUsage("%v", err)
+		}
+		defer file.Close()
+		return write(&checkedWriter{to: file})
+	}
+	file, err := renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithExistingPermissions())
+	if err != nil {
+		return badUsage("%v", err)
+	}
+	defer file.Cleanup()
+	if err := write(&checkedWriter{to: file.File}); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
+	source := r.app.stdin
+	if name != "-" {
+		file, err := os.Open(name)
+		if err != nil {
+			return badUsage("%v", err)
+		}
+		defer file.Close()
+		if err := checkRows(ctx, file, format); err != nil {
+			return r.importFailure(err)
+		}
+		source = file
+	}
+	if err := r.withProgress(func() error { return t.Import(ctx, format.Read(source)) }); err != nil {
+		return r.importFailure(err)
+	}
+	kept := r.kept.Load()
+	written := r.rows.Load() - kept
+	text := fmt.Sprintf("Imported %s into table %s", count(written, "row"), t.Table.Name())
+	if kept > 0 {
+		text += fmt.Sprintf(", and kept %s that it had", count(kept, "key"))
+	}
+	return r.app.say(fields{"table": t.Table.Name(), "rows": written, "kept": kept}, "%s.", text)
+}
+
+// checkRows reads all of a file that can be read again.
+func checkRows(ctx context.Context, file *os.File, format rowfile.Format) error {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return format.Check(ctx, file, info.Size())
+}
+
+// importFailure says how far an import got. Once it has written a row, its exit code cannot be one that means no change.
+func (r *transferRun) importFailure(err error) error {
+	f := *classify(err)
+	if _, isBad := errors.AsType[*rowfile.LineError](err); isBad {
+		f.exit, f.code = exitInvalid, "bad_file"
+	}
+	f.requestID = ""
+	if written := r.rows.Load() - r.kept.Load(); written > 0 || f.exit == exitUnknown {
+		f.exit = exitFailed
+		f.detail += fmt.Sprintf("; the import is unfinished, after at least %s", count(written, "row"))
+		f.advice = "Run it again when that is put right. It is safe to write the same rows twice."
+	}
+	return &f
+}

@@ -1,0 +1,77 @@
+//go:build e2e
+
+package main
+
+import "testing"
+
+func TestInventoriesAreCreatedAndListed(t *testing.T) {
+	t.Parallel()
+	for name, cells := range map[string]string{"alone": "--cells=1", "in a fleet": "--cells=2"} {
+		t.Run(name, func(t *testing.T) {
+			sh := newFleet(t, cells, "--nodes=3", "--batch=0")
+			for _, bad := range [][]string{{"a:b"}, {""}, {"shop", "--shards=7"}, {"shop", "--shards=0"}, {"shop", "--keep=1ms"}, {"shop", "--replicas=4"}} {
+				sh.run(append([]string{"inventory", "create"}, bad...)...).exits(2)
+			}
+			sh.run("inventory", "create", "shop", "--replicas=5").exits(3)
+			sh.run("table", "create", "shop:items").fails(2, "bad_request")
+			sh.ok("inventory", "list").has(`{"inventories": []}`)
+
+			for range 2 {
+				sh.ok("inventory", "create", "shop").has(`{"name": "shop", "shards": 1, "keep_ms": 3600000}`)
+			}
+			for _, other := range []string{"--shards=2", "--keep=2h", "--replicas=5"} {
+				sh.run("inventory", "create", "shop", other).fails(3, "inventory_exists")
+			}
+			sh.run("table", "create", "shop:carts").fails(2, "bad_request")
+			sh.ok("inventory", "list").has(`{"inventories": [{"name": "shop", "shards": 1, "keep_ms": 3600000, "replicas": 3}]}`)
+			sh.ok("table", "list").has(`{"tables": [{"name": "default"}]}`)
+		})
+	}
+}
+
+// The second cell's carts must outlive it, through a cell that stands alone and back into a fleet.
+func TestAnInventorySurvivesRestoresIntoOtherShapes(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	sh.ok("inventory", "create", "default", "--shards=2", "--keep=1s")
+	sh.ok("stock", "add", "mug", "--by=100")
+	addr, token := sh.listenerIn("west-1")
+	newCart := func() string { return sh.ok("cart", "new", "--addr="+addr, "--token="+token).object()["id"].(string) }
+	held := newCart()
+	sh.ok("cart", "hold", held, "mug=5", "--for=1h")
+	archived := newCart()
+	sh.ok("cart", "place", archived, "mug=30", "--order=first")
+	tagged := len("west-1/") + 9
+	sh.insist("get", "{"+archived[:tagged]+"}"+archived[tagged:], "--table=default:archive")
+	sh.ok("inventory", "check", "default").has(`{"balanced": true, "items": 1, "imbalances": [], "closed_shards": []}`)
+	sh.run("inventory", "check", "other").fails(2, "unknown_inventory")
+	sh.run("inventory", "check", "default", "--accept-loss").fails(2, "bad_usage")
+
+	for _, cells := range []string{"--cells=1", "--cells=2"} {
+		dir := t.TempDir()
+		sh.ok("backup", "create", dir)
+		sh.ok("dev", "down")
+		sh = newFleet(t, cells, "--nodes=3", "--batch=0")
+		sh.ok("backup", "restore", dir)
+		sh.ok("inventory", "create", "default", "--shards=2", "--keep=1s")
+		sh.ok("cart", "get", archived).has(`{"state": "placed", "order": "first"}`).says("west-1/")
+		sh.ok("cart", "get", held).has(`{"state": "held"}`)
+		sh.ok("stock", "get", "mug").has(`{"available": 65, "exact": true}`)
+		all := sh.newCart()
+		sh.ok("cart", "place", all, "mug=65")
+		sh.ok("cart", "cancel", all)
+	}
+	sh.ok("inventory", "check", "default", "--repair").has(`{"balanced": true, "repaired": true, "imbalances": []}`)
+	sh.ok("cart", "cancel", archived)
+	sh.ok("stock", "get", "mug").has(`{"available": 95}`)
+}
+
+func TestBenchOfCarts(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	for _, bad := range [][]string{{"--holds=1"}, {"--carts", "--holds=2"}, {"--carts", "--find-max"}, {"--carts", "--shards=7"}, {"--rate=5", "--clients=5"}} {
+		sh.run(append([]string{"bench", "checkout"}, bad...)...).exits(2)
+	}
+	sh.ok("bench", "checkout", "--carts", "--rate=30", "--duration=1s", "--deadline=1m", "--holds=0.5", "--flash-share=0.5", "--flash-stock=3", "--seed=1").
+		has(`{"correct": true, "cells": 2, "all": {"carts": 30}, "flash_sold": 3}`)
+}

@@ -1,0 +1,35 @@
+package membership
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// createInventory makes an inventory in a cell that stands alone, one table at a time. A repeat finishes one that was interrupted.
+func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpec) (none, error) {
+	spec = spec.WithDefaults()
+	spec.NoStandby = false // The cell's tables do not record it.
+	tables, err := spec.Tables()
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables {
+		if _, err := m.provideTable(ctx, "ensure-table", table); hasCode(err, "table_exists") {
+			return nil, spec.ErrExists()
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	// The check comes last, so that it also finds a rival request. An inventory that existed has not been changed.
+	current, err := m.Refresh(ctx)
+	if err != nil {
+		return nil, adminapi.Errorf(adminapi.Unknown, "not_started", "inventory %s exists, but its settings could not be read; run this again", spec.Name)
+	}
+	spec.RestoredCells = "" // It is not a setting.
+	if !slices.Contains(adminapi.InventoriesOf(specsOf(current)), spec) {
+		return nil, spec.ErrExists()
+	}
+	return nil, nil
+}

@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// A range's load is measured afresh after each split and hand-over, which takes seconds. A surge needs two of each, so the
+// later ones go by the load that was measured before the first.
+
+// surgeMemory outlasts such a measurement.
+const surgeMemory = 4 * time.Second
+
+// A measuredLoad is the load of a range or of a node, at a time when a leader had too much to do.
+type measuredLoad struct {
+	bounds keyspace.Bounds
+	load   int
+	at     time.Time
+}
+
+// surgeAt returns the remembered load of a range, or of the one that it was split from.
+func (p *Planner) surgeAt(rng *Range) (measuredLoad, bool) {
+	for _, m := range p.surges {
+		if m.bounds.Overlaps(rng.Bounds) {
+			return m, true
+		}
+	}
+	return measuredLoad{}, false
+}
+
+func (r *round) rememberLoads(set *copyset) {
+	for _, rng := range set.ranges {
+		if _, known := r.surgeAt(rng); !known {
+			r.surges = append(r.surges, measuredLoad{rng.Bounds, rng.RecentLoad, r.now})
+		}
+	}
+}
+
+// withEstimatedLoads returns a copyset in which the ranges that are being measured have their share of a remembered load.
+func (r *round) withEstimatedLoads(set *copyset) *copyset {
+	if len(r.surges) == 0 {
+		return set
+	}
+	ranges := slices.Clone(set.ranges)
+	for i, rng := range ranges {
+		if rng.HasRecentLoad {
+			continue
+		}
+		if m, known := r.surgeAt(rng); known {
+			estimate := *rng
+			estimate.RecentLoad, estimate.HasRecentLoad = int(float64(m.load)*widthOf(rng.Bounds)/widthOf(m.bounds)), true
+			ranges[i] = &estimate
+		}
+	}
+	return &copyset{voters: set.voters, ranges: ranges}
+}
+
+// A slow machine, or costly commands, can overload a leader below Policy.SplitLoad. It shows that by refusing clients.
+const (
+	capacityMemory = time.Hour
+
+	// A node that refuses clients below this part of Policy.SplitLoad has some trouble that more leaders would not cure.
+	leastCapacityShare = 20
+
+	// Tags are hashed, so a surge that overloads one copyset is about to overload the others. They then get more leaders at
+	// this part of Policy.SplitLoad, and need not each refuse clients first. See journal/4430.
+	warnedShare = 4
+)
+
+// learnCapacity remembers the load at which a node has refused clients.
+func (r *round) learnCapacity(id cell.NodeID, load int) {
+	if r.node(id).Refusing && load > r.policy.SplitLoad/leastCapacityShare {
+		r.capacities[id] = measuredLoad{load: load, at: r.now}
+	}
+}
+
+// loadLimit returns the most commands a second that one leader of a copyset should run.
+func (r *round) loadLimit(set *copyset) int {
+	limit := r.policy.SplitLoad
+	for id, capacity := range r.capacities {
+		if slices.Contains(set.voters, id) {
+			limit = min(limit, capacity.load/2)
+		} else {
+			limit = min(limit, r.policy.SplitLoad/warnedShare)
+		}
+	}
+	return limit
+}

@@ -1,0 +1,69 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+func TestALeaderThatRefusesClientsBelowTheSplitLoadIsRelievedUntilTheLoadFalls(t *testing.T) {
+	v := viewOf([]int{0, 1, 2})
+	for i := range 3 {
+		r := cell.NewRange(cell.RangeID(2+i), keyspace.Whole(1).Slice(i, 3), []cell.NodeID{1, 2, 3})
+		v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: 1, Age: time.Minute, HasRecentLoad: true})
+	}
+	planner, now := placement.NewPlanner(placement.Policy{}), time.Time{}
+	for _, step := range []struct {
+		load, leaders int
+		refusing      bool
+	}{{6000, 1, false}, {100, 1, true}, {6000, 3, true}, {6000, 3, false}, {1000, 1, false}} {
+		v.Nodes[0].Refusing = step.refusing
+		for i := range v.Ranges {
+			v.Ranges[i].Load, v.Ranges[i].RecentLoad = step.load, step.load
+		}
+		now = now.Add(time.Minute)
+		for _, order := range planner.Plan(now, v).Orders {
+			v.Ranges[order.Range-2].Leader = order.Lead
+		}
+		leaders := map[cell.NodeID]bool{}
+		for _, r := range v.Ranges {
+			leaders[r.Leader] = true
+		}
+		if len(leaders) != step.leaders {
+			t.Fatalf("after %+v, the leaders are %v", step, leaders)
+		}
+	}
+}
+
+func TestANodeIsRelievedIfItsCopysetsAreTooMuchTogether(t *testing.T) {
+	v := viewOf([]int{0, 1, 2, 1, 2})
+	for i, voters := range [][]cell.NodeID{{1, 2, 3}, {1, 4, 5}} {
+		r := cell.NewRange(cell.RangeID(2+i), keyspace.Whole(1).Slice(i, 2), voters)
+		v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: 1, RecentLoad: 40_000, HasRecentLoad: true})
+	}
+	if orders := placement.NewPlanner(placement.Policy{}).Plan(time.Time{}, v).Orders; len(orders) != 1 || orders[0].Lead == 0 {
+		t.Errorf("want one hand-over, got %+v", orders)
+	}
+}
+
+func TestRefusalsInOneCopysetRelieveTheBusyLeadersOfTheOthers(t *testing.T) {
+	for _, c := range []struct {
+		load               int // Of each range of the second copyset.
+		refusing, relieved bool
+	}{{10_000, false, false}, {10_000, true, true}, {5000, true, false}} {
+		v := viewOf([]int{0, 1, 2, 0, 1, 2})
+		v.Nodes[0].Refusing = c.refusing
+		for i, voters := range [][]cell.NodeID{{1, 2, 3}, {4, 5, 6}, {4, 5, 6}} {
+			r := cell.NewRange(cell.RangeID(2+i), keyspace.Whole(1).Slice(i, 3), voters)
+			v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: voters[0], RecentLoad: c.load, HasRecentLoad: true})
+		}
+		orders := placement.NewPlanner(placement.Policy{}).Plan(time.Time{}, v).Orders
+		if relieved := slices.ContainsFunc(orders, func(o cell.Order) bool { return o.Lead > 4 }); relieved != c.relieved {
+			t.Errorf("with %+v, the orders are %+v", c, orders)
+		}
+	}
+}

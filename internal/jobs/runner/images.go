@@ -1,0 +1,78 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/jobs/image"
+	"github.com/cellstone/cellstone/internal/jobs/runner/container"
+	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
+	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
+	"github.com/cellstone/cellstone/internal/model/job"
+)
+
+// Images returns the node's cache of images.
+func (r *Runner) Images() *image.Store { return r.site.images }
+
+// PinImage returns an image's reference with its digest.
+func (r *Runner) PinImage(ctx context.Context, source image.Source) (string, error) {
+	return image.Pin(ctx, source, r.site.openSource)
+}
+
+// findRuntime returns the path of the program that starts containers. It notes what the node lacks, for the scheduler.
+func (s *site) findRuntime() (string, error) {
+	path, err := container.FindRuntime(s.user != nil && s.user.UID != 0 && s.pidNamespace)
+	lack := ""
+	if err != nil {
+		lack, err = err.Error(), fmt.Errorf("%s runs no images: %w", s.Node, err)
+	}
+	s.noImages.Store(&lack)
+	return path, err
+}
+
+// fetchImage sets r.image. Any failure is the job's, so that one job's image never makes the node unfit for others.
+func (r *run) fetchImage(ctx context.Context, spec job.Template) (err error) {
+	source := image.Source{Ref: spec.Image}
+	if spec.ImageLogin != "" {
+		login, err := r.secret(ctx, spec.ImageLogin, spec.Delegation)
+		if err != nil {
+			return err
+		}
+		source.Login = string(login)
+	}
+	name, _, _ := strings.Cut(spec.Image, "@")
+	r.update(func(report *job.Report) { report.Reason = brief("fetching " + name) })
+	if r.runtime, err = r.site.findRuntime(); err == nil {
+		r.image, r.releaseImage, err = r.site.images.Fetch(ctx, source)
+	}
+	if err == nil && len(spec.Command)+len(r.image.Config.Entrypoint)+len(r.image.Config.Cmd) == 0 {
+		err = errors.New("it names no program, so the job needs a command")
+	}
+	if err != nil {
+		return &fetch.SourceError{Source: name, Err: err}
+	}
+	r.record.Layers = r.image.Entries
+	return nil
+}
+
+// contain changes a plan to run in the image. A job's command replaces the image's entry point, and its arguments too.
+func (r *run) contain(plan *supervisor.Plan) {
+	config := r.image.Config
+	plan.Container = &container.Spec{Runtime: r.runtime, Layers: r.image.Layers, WorkingDir: config.WorkingDir, SecretsDir: r.record.SecretsDir}
+	if len(plan.Sandbox.Command) == 0 {
+		plan.Sandbox.Command = slices.Concat(config.Entrypoint, config.Cmd)
+	}
+}
+
+// imageEnvironment is what a job's variables are added to.
+func (r *run) imageEnvironment() map[string]string {
+	env := map[string]string{"PATH": defaultPath}
+	for _, setting := range r.image.Config.Env {
+		name, value, _ := strings.Cut(setting, "=")
+		env[name] = value
+	}
+	return env
+}

@@ -1,0 +1,32 @@
+package mutants
+
+import "slices"
+
+// NextRelease is no bug. It stands for a later release, for the tests of rolling upgrades: its protocol has a new kind of log
+// entry, at which today's build halts.
+var NextRelease = Bug{
+	Name:  "next-release",
+	Story: "once the next protocol is active, every write is a new kind of log entry",
+	edits: nextRelease("release.IsActive(release.Newest)"),
+}
+
+// UngatedRelease is NextRelease with the mistake that the drill of upgrades must catch.
+var UngatedRelease = Bug{
+	Name:  "ungated-release",
+	Story: "a new build writes a new kind of log entry before the upgrade is finalized",
+	edits: nextRelease("release.IsActive(release.Oldest)"),
+}
+
+func nextRelease(gate string) []edit {
+	const apply, serve = "internal/replication/replica/apply.go", "internal/replication/replica/serve.go"
+	readers := []edit{
+		{"internal/model/release/release.go", "Newest Protocol = ", "Newest Protocol = 1 + "},
+		{apply, "case entryEffects:", "case entryEffects, 200:"},
+		{apply, "entry.Data[0] == entryEffects", "(entry.Data[0] == entryEffects || entry.Data[0] == 200)"},
+	}
+	writer := []edit{
+		{serve, "import (", "import (\n\t\"github.com/cellstone/cellstone/internal/model/release\""},
+		{serve, "t.entry = append(t.entry[:0], entryEffects)", "t.entry = append(t.entry[:0], entryEffects)\n\tif " + gate + " {\n\t\tt.entry[0] = 200\n\t}"},
+	}
+	return slices.Concat(readers, writer)
+}

@@ -1,0 +1,276 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// This file checks the answers of TestCartSeeds against P24 to P27.
+
+// A soldCart is what callers have been told about one id.
+type soldCart struct {
+	id    inventory.CartID
+	lines []inventory.Line
+	began time.Duration
+
+	known   inventory.State            // The latest that any answer gave. States only ever rise.
+	sent    [inventory.Expired + 1]int // For each state, the calls that asked for it and have not been refused.
+	waited  bool                       // It was placed with wait_remote.
+	endedAt time.Duration              // When it was first known to have no more units.
+}
+
+type stockDelivery struct {
+	inventory.Line
+	id             string
+	acknowledgedAt time.Duration
+}
+
+// A sellOut is an answer of sold_out, which must have been true at some moment between two times.
+type sellOut struct {
+	item        string
+	available   int64
+	from, until time.Duration
+}
+
+func (c *cartCaller) deliver(d inventory.Driver, delivery *stockDelivery) {
+	isRepeat := delivery.acknowledgedAt != 0
+	duplicate, err := c.inv.AddStock(d, delivery.Item, delivery.Quantity, delivery.id)
+	switch {
+	case err != nil:
+		c.checkFailure(err)
+	case isRepeat && !duplicate:
+		c.failf("P24: %s was added twice", delivery.id)
+	case delivery.acknowledgedAt == 0:
+		delivery.acknowledgedAt = c.now
+	}
+}
+
+func (s *cartSale) checkFailure(err error) {
+	switch code := inventory.CodeOf(err); {
+	case code == inventory.Damaged:
+		s.failf("P24: %v", err)
+	case code.Outcome() == kv.Invalid:
+		s.failf("a valid call failed with %v", err)
+	case code == inventory.ShardClosed:
+		s.note(cartShardClosed, nil)
+	case code == inventory.Unknown:
+		s.note(cartInDoubt, nil)
+	}
+}
+
+// change makes a call that asks for a state. If its caller dies, it stays in doubt.
+func (s *cartSale) change(cart *soldCart, to inventory.State, call func() (inventory.Cart, error)) {
+	began, before := s.now, cart.known
+	cart.sent[to]++
+	answer, err := call()
+	s.tracef(nil, "cart %v, asked to be %v: %+v %v", cart.id, to, answer, err)
+	if failure, failed := errors.AsType[*inventory.Error](err); failed {
+		if s.checkFailure(err); failure.Code != inventory.Unknown && failure.Code != inventory.CartEnded {
+			cart.sent[to]--
+		}
+		if failure.Code == inventory.SoldOut {
+			s.note(cartSoldOut, nil)
+			s.sellOuts = append(s.sellOuts, sellOut{failure.Item, failure.Available, began - time.Second, s.now})
+		}
+		return
+	}
+	if before >= to && !answer.Duplicate {
+		s.failf("P25: cart %v was %v, and then a call made it %v", cart.id, before, to)
+	}
+	if answer.Fetched {
+		s.note(cartFetched, nil)
+	}
+	if answer.Sealed && !answer.Duplicate {
+		s.note(cartLateCancel, nil)
+	}
+	s.observe(cart, before, answer.Record)
+}
+
+func (c *cartCaller) read(d inventory.Driver, cart *soldCart) { _, _ = c.readCart(d, cart) }
+
+func (c *cartCaller) readCart(d inventory.Driver, cart *soldCart) (inventory.Record, error) {
+	before := cart.known
+	found, err := c.inv.Cart(d, cart.id)
+	switch code := inventory.CodeOf(err); {
+	case code == inventory.CartNotFound || err == nil && !found.ShardClosed:
+		c.observe(cart, before, found.Record)
+		return found.Record, nil
+	case code == inventory.ShardClosed && before == inventory.Placed:
+		c.note(cartReplayed, nil)
+	case err != nil:
+		c.checkFailure(err)
+	}
+	return found.Record, fmt.Errorf("cart %v cannot be read: %+v, %v", cart.id, found, err)
+}
+
+// observe checks a cart that an answer gave, against the state that was known when the call began.
+func (s *cartSale) observe(cart *soldCart, before inventory.State, found inventory.Record) {
+	cause := found.State
+	if cause == inventory.Expired {
+		cause = inventory.Held
+	}
+	switch {
+	case found.State < before || found.State == inventory.Expired && before > inventory.Held && before != found.State:
+		s.failf("P26: cart %v was %v, and is now %v", cart.id, before, found.State)
+	case found.State != 0 && cart.sent[cause] == 0:
+		s.failf("P25: cart %v is %v, though every such call was refused", cart.id, found.State)
+	case found.Units() != nil && !slices.Equal(found.Lines, cart.lines) || found.State == inventory.Placed && string(found.Order) != cart.id.String():
+		s.failf("P25: cart %v should have %v, and is %+v", cart.id, cart.lines, found)
+	}
+	if cart.known = max(cart.known, found.State); cart.known > inventory.Placed && cart.endedAt == 0 {
+		cart.endedAt = s.now
+	}
+}
+
+// recover does what an operator must before every shard can sell again.
+func (s *cartSale) recover() {
+	s.heal()
+	s.until(patience, func() bool { return s.operator.failing == 0 })
+	for _, lost := range s.destroyedCells() {
+		s.writeOff(lost)
+		s.awaitOpenShards() // Until then the cell cannot be forgotten, and a new cell may wait for that.
+	}
+	s.settle()
+	s.awaitOpenShards()
+}
+
+// awaitOpenShards accepts a loss only where the documents say that a person must.
+func (s *cartSale) awaitOpenShards() {
+	inRepair := false
+	for i, shard := range s.chronicle.Map.Shards() {
+		placed := func() fleet.PlacedShard { return s.chronicle.Map.Shards()[i] }
+		s.await("the reopening of "+shard.Name(), func() error {
+			status := s.askKeeperOf(placed, shardkeeper.MethodStatus)
+			if status.State == adminapi.ShardClosed && (strings.Contains(status.Reason, "backlog overflowed") || status.DroppedIn != "" && s.site(status.DroppedIn).destroyed) {
+				s.note(cartLossAgreed, nil)
+				s.lossAccepted[shard.Shard] = true
+				status = s.askKeeperOf(placed, shardkeeper.MethodAcceptLoss)
+			}
+			if (status.State == adminapi.ShardNeedsRepair || status.State == adminapi.ShardUnconfirmed) && s.lacksProof(placed()) {
+				s.inTask(s.repair)
+			}
+			if status.State == adminapi.ShardInRepair {
+				inRepair = true
+			} else if status.State != adminapi.ShardOpen {
+				return fmt.Errorf("the %v", status)
+			}
+			return nil
+		})
+	}
+	if inRepair {
+		s.await("the end of a repair", func() (err error) {
+			s.inTask(func(t *actor.Task) { err = s.repairWithoutLoss(t, patience) })
+			return err
+		})
+	}
+}
+
+// lacksProof reports whether a shard's cold home may have been adopted, and its old standby can never vouch for it.
+func (s *cartSale) lacksProof(shard fleet.PlacedShard) bool {
+	return len(s.destroyedCells()) > 0 || slices.ContainsFunc(shard.Span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.ByAdoption && r.Unchecked == 0 })
+}
+
+// repair must find nothing wrong, because no disk of these runs goes back.
+func (s *cartSale) repair(t *actor.Task) {
+	s.note(cartRepaired, nil)
+	c := s.newCaller(t, s.survivors()[0])
+	for _, shard := range s.layout().Shards() {
+		s.lossAccepted[shard] = s.lossAccepted[shard] || c.inv.CheckOpen(c.driver(t, patience), shard) != nil
+	}
+	if report, _ := c.inv.Repair(c.driver(t, patience), s.listRows, true); len(report.Imbalances) > 0 {
+		s.failf("P24: a repair found %+v", report)
+	}
+}
+
+func (s *cartSale) checkBooks(t *actor.Task) {
+	c := s.newCaller(t, s.survivors()[0])
+	left := map[string]int64{}
+	actor.Each(t, s.deliveries, func(t *actor.Task, delivery *stockDelivery) {
+		c.deliver(c.driver(t, patience), delivery)
+		left[delivery.Item] += delivery.Quantity
+	})
+	actor.Each(t, s.carts, func(t *actor.Task, cart *soldCart) {
+		for _, line := range c.finishCart(c.driver(t, patience), cart) {
+			left[line.Item] -= line.Quantity
+		}
+	})
+	for _, item := range s.items {
+		if stock, err := c.inv.Stock(c.driver(t, patience), item); err != nil || !stock.Exact || stock.Available != left[item] {
+			s.failf("P24: %d of %s should be left, and a count gives %+v, %v", left[item], item, stock, err)
+		}
+	}
+	d := c.driver(t, patience)
+	report, err := c.inv.Audit(d, s.listRows)
+	if err != nil || report.Items != len(s.items) || len(report.Imbalances)+len(report.Closed)+report.Unchecked > 0 {
+		s.failf("P24: an audit gives %+v, %v", report, err)
+	}
+	for _, answer := range s.sellOuts {
+		s.checkSellOut(answer)
+	}
+}
+
+// finishCart returns the units that a cart keeps. It cancels one that an expiry or a late write could change during the count.
+func (c *cartCaller) finishCart(d inventory.Driver, cart *soldCart) []inventory.Line {
+	if shard, _ := c.layout().ShardOf(cart.id); c.lossAccepted[shard] && cart.waited {
+		cart.known = inventory.Placed
+	} else if c.lossAccepted[shard] {
+		cart.known = 0
+	}
+	found, err := c.readCart(d, cart)
+	if err != nil {
+		c.failf("%v", err)
+	}
+	inDoubt := slices.ContainsFunc(cart.sent[found.State+1:], func(calls int) bool { return calls > 0 })
+	if found.State == inventory.Held || inDoubt {
+		c.cancel(d, cart)
+		return nil
+	}
+	return found.Units()
+}
+
+func (g *globe) listRows(table inventory.Table) iter.Seq2[kv.Item, error] {
+	return func(yield func(kv.Item, error) bool) {
+		for _, span := range g.chronicle.Map.Spans {
+			if span.Table != table.Name(shopName) {
+				continue
+			}
+			for _, row := range g.dump(span, span.Home) {
+				if !yield(kv.Item{Found: true, Key: row.Key, Value: row.Row.Value}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// checkSellOut compares an answer with the fewest units that can have been free during its time.
+func (s *cartSale) checkSellOut(answer sellOut) {
+	var fewest int64
+	for _, delivery := range s.deliveries {
+		if delivery.Item == answer.item && delivery.acknowledgedAt < answer.from {
+			fewest += delivery.Quantity
+		}
+	}
+	for _, cart := range s.carts {
+		mayHaveUnits := cart.sent[inventory.Held]+cart.sent[inventory.Placed] > 0 && cart.began <= answer.until && (cart.endedAt == 0 || cart.endedAt >= answer.from)
+		for _, line := range cart.lines {
+			if line.Item == answer.item && mayHaveUnits {
+				fewest -= line.Quantity
+			}
+		}
+	}
+	if answer.available < fewest {
+		s.failf("P27: at %v a cart was told that %d of %s were left, and at least %d were", answer.until, answer.available, answer.item, fewest)
+	}
+}

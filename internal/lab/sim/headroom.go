@@ -1,0 +1,15 @@
+package sim
+
+import (
+	"github.com/cellstone/cellstone/internal/control/capacity"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// headroom is actorhost.Config.Headroom. The simulation measures no load, so a cell is overloaded only if a story says so.
+func (d *actorLoop) headroom(done func([]adminapi.Forecast)) {
+	var status adminapi.Status
+	for _, s := range d.process.site.globe.cells {
+		status.Cells = append(status.Cells, adminapi.CellStatus{Name: s.name, Load: &adminapi.Load{Refusing: s.overloaded}})
+	}
+	d.post(func() { done(capacity.Forecast(d.fleet, status)) })
+}

@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories a shard's cell restarts while its standby is dead, and that standby is then failed over.
+
+func (sh *shop) standbyCell() *site { return sh.site(sh.shard().Span.Standby.Cell) }
+
+func (sh *shop) mustAllOpen() {
+	for _, s := range sh.chronicle.Map.Shards() {
+		sh.await("the reopening", func() error { return sh.inv.CheckOpen(sh.driver(), s.Shard) })
+	}
+	sh.settle()
+}
+
+// replaceDirectoryLeader makes the directory forget what it keeps in memory, while its era goes on.
+func (g *globe) replaceDirectoryLeader() {
+	leader := g.directory.cellLeader()
+	leader.cutPower()
+	g.wait(3 * time.Second)
+	leader.start()
+}
+
+func TestStoryAShardThatRestartedWithoutItsStandbySellsOnlyOnAnOperatorsWord(t *testing.T) {
+	for name, cells := range map[string]int{"two cells": 2, "three cells": 3} {
+		t.Run(name, func(t *testing.T) {
+			tellOfShop(t, fleetOf(cells), time.Hour, func(sh *shop) {
+				before, standby := sh.sell(3, nil, false), sh.standbyCell()
+				standby.each((*machine).cutPower)
+				powerCycle(sh.cell)
+				sh.failOverAndWait(standby)
+				command := sh.cell.name + " --accept-loss"
+				sh.mustStay(adminapi.ShardUnconfirmed, command)
+				_, err := sh.inv.Place(sh.driver(), sh.newID(), mugs(1), nil, false)
+				sh.must(err != nil && strings.Contains(err.Error(), command), "a cart gave %v", err)
+				sh.must(sh.askKeeper(shardkeeper.MethodAcceptLoss).LossAccepted, "the shard did not open")
+				after := sh.sell(2, nil, false)
+				standby.each((*machine).start)
+				sh.mustAllOpen()
+				sh.mustBe(inventory.Placed, before, after)
+				sh.mustHaveSold(5)
+			})
+		})
+	}
+}
+
+// restartUnwitnessed leaves nobody but the dead standby who knows what the shard had written.
+func (sh *shop) restartUnwitnessed() {
+	standby := sh.standbyCell()
+	cutPowerOf(standby, sh.cell)()
+	sh.replaceDirectoryLeader()
+	sh.cell.each((*machine).start)
+	_, err := sh.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+	sh.must(err == nil, "the failover gave %v", err)
+	sh.mustStay(adminapi.ShardUnconfirmed, "its standby in "+standby.name)
+}
+
+func TestStoryAShardThatRestartedWithoutItsStandbyReopensOnceThatIsBack(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		order := sh.sell(3, nil, false)
+		standby := sh.standbyCell()
+		standby.each((*machine).cutPower)
+		sh.cell.each((*machine).cutPower)
+		sh.cell.each((*machine).start)
+		sh.failOverAndWait(standby)
+		sh.mustStay(adminapi.ShardUnconfirmed, "its standby in "+standby.name)
+		standby.each((*machine).start)
+		sh.mustOpenByItself()
+		sh.wait(15 * time.Second) // The other cell's shard reopens too.
+		sh.mustBe(inventory.Placed, order)
+		sh.mustHaveSold(3)
+	})
+}
+
+// Unlike a repair, that gives up none of the dead cell's carts.
+func TestStoryAnOperatorOpensAShardThatRestartedWithoutItsStandby(t *testing.T) {
+	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+		other := *sh
+		other.cell = sh.standbyCell()
+		link := sh.routes.cut(sh.routes.bothWays(sh.cell, other.cell))
+		own, dropped := sh.sell(3, nil, false), other.sell(4, nil, false)
+		sh.restartUnwitnessed()
+		sh.must(sh.askKeeper(shardkeeper.MethodAcceptLoss).LossAccepted, "the shard did not open")
+		sh.sell(2, nil, false)
+		sh.must(other.askKeeper(shardkeeper.MethodStatus).State == adminapi.ShardClosed, "the dead cell's shard is not waiting for its carts")
+		sh.routes.mend(link)
+		other.cell.each((*machine).start)
+		sh.mustAllOpen()
+		sh.mustBe(inventory.Placed, own, dropped)
+		sh.mustHaveSold(9)
+	})
+}
+
+func TestStoryAShardOnOldDisksStaysClosedThoughItsStandbyIsFailedOver(t *testing.T) {
+	sellAndWait := func(sh *shop) {
+		sh.sell(3, nil, false)
+		sh.wait(3 * time.Second)
+	}
+	// Each prepares a restore, and sells what that will lose.
+	for name, c := range map[string]struct {
+		meanwhile adminapi.ShardState
+		sell      func(*shop) (goBack func())
+	}{
+		"the standby has the order": {adminapi.ShardNeedsRepair, func(sh *shop) func() {
+			defer sellAndWait(sh)
+			return sh.cell.prepareRestore()
+		}},
+		"only the directory knows of the order": {adminapi.ShardNeedsRepair, func(sh *shop) func() {
+			sh.standbyCell().each((*machine).cutPower)
+			sh.wait(time.Second)
+			defer sellAndWait(sh)
+			return sh.cell.prepareRestore()
+		}},
+		"the disks are from after the last report": {adminapi.ShardUnconfirmed, func(sh *shop) func() {
+			links := sh.routes.cut(sh.routes.bothWays(sh.directory, sh.cells...))
+			sh.wait(6 * time.Second)
+			sellAndWait(sh)
+			goBack := sh.cell.prepareRestore()
+			sellAndWait(sh)
+			return func() {
+				goBack()
+				for _, link := range links {
+					link.held = nil // The reports never arrive.
+				}
+				sh.routes.mend(links)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+				sh.victim = sh.cell
+				standby, goBack := sh.standbyCell(), c.sell(sh)
+				standby.each((*machine).cutPower)
+				goBack()
+				sh.failOverAndWait(standby)
+				sh.mustStay(c.meanwhile, "")
+				standby.each((*machine).start)
+				sh.wait(30 * time.Second)
+				sh.mustStay(adminapi.ShardNeedsRepair, "counted again")
+				panic(stopped{}) // The usual end of a run forgets every retired copy.
+			})
+		})
+	}
+}
+
+// restoreToJustBeforeAnOrder loses an order that only the dead standby, which it returns, has. No report told of that order.
+func (sh *shop) restoreToJustBeforeAnOrder() (standby *site) {
+	sh.victim, standby = sh.cell, sh.standbyCell()
+	sh.sell(1, nil, true)
+	sh.wait(3 * time.Second)
+	links := sh.routes.cut(sh.routes.bothWays(sh.directory, sh.cells...))
+	goBack := sh.cell.prepareRestore()
+	sh.sell(3, nil, true)
+	standby.each((*machine).cutPower)
+	goBack()
+	for _, link := range links {
+		link.held = nil
+	}
+	sh.routes.mend(links)
+	sh.failOverAndWait(standby)
+	return standby
+}
+
+func TestStoryAShardOnDisksFromJustBeforeItsStopSellsNoUnitTwice(t *testing.T) {
+	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+		sh.restoreToJustBeforeAnOrder()
+		sh.wait(15 * time.Second)
+		_, err := sh.inv.Place(sh.driver(), sh.newID(), mugs(3), nil, false)
+		sh.must(err != nil, "the shard sold the lost order's units again")
+		sh.mustStay(adminapi.ShardUnconfirmed, "--accept-loss")
+		panic(stopped{})
+	})
+}
+
+func TestStoryAShardNeedsARepairOnceItsStandbyShowsThatItLostAnOrder(t *testing.T) {
+	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+		standby := sh.restoreToJustBeforeAnOrder()
+		sh.mustStay(adminapi.ShardUnconfirmed, "its standby in "+standby.name)
+		standby.each((*machine).start)
+		sh.wait(30 * time.Second)
+		sh.mustStay(adminapi.ShardNeedsRepair, "counted again")
+
+		sale := &cartSale{globe: sh.globe, scheduler: actor.NewScheduler(nil)}
+		defer sale.scheduler.Close()
+		sh.await("the repair", func() (err error) {
+			sale.inTask(func(t *actor.Task) {
+				c := sale.newCaller(t, sh.cell)
+				_, err = c.inv.Repair(c.driver(t, patience), sale.listRows, true)
+			})
+			return err
+		})
+		sh.cell.each(func(m *machine) { // A new keeper must not close it again.
+			m.kill()
+			m.start()
+			sh.wait(10 * time.Second)
+		})
+		sh.sell(1, nil, false)
+		panic(stopped{}) // The usual end of a run forgets every retired copy.
+	})
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
+)
+
+// resolveAlias does for a shared table what a client and its session do. The shopper names a copy by the alias that its own
+// map gives, and the node resolves that by another map. It reports false if either map lacks the table, or the node's the copy.
+func (p *purchase) resolveAlias(cmd *kv.Command, m *machine) (restore func(kv.Result) kv.Result, found bool) {
+	if p.list.Shared == "" {
+		return nil, true
+	}
+	shared, known := p.fleet.SharedTable(p.list.Shared)
+	if !known {
+		return nil, false
+	}
+	table, groupCopy, found := m.process.actorLoop.aliases.Resolve(shared.Alias(cmd.Table), p.list.Position)
+	if !found {
+		p.tally[aliasUnknown]++
+		return nil, false
+	}
+	cmd.Table, cmd.PurgesKnown, cmd.Ops = groupCopy, table.Purges, slices.Clone(cmd.Ops)
+	return sharedtable.Rewrite(cmd, table.Name), true
+}
+
+// What happens only in a fleet with shared tables.
+const (
+	aliasUnknown          Happening = "alias that the node did not know"
+	sharedHomeAnswered    Happening = "shared table answered at its home"
+	sharedStandbyAnswered Happening = "shared table answered at its standby"
+)

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// sendUndated has the leader run a burst of writes whose IDs are the caller's own, which is enough for a retry file.
+func (st *stage) sendUndated() (requests []*request) {
+	var answers []*answer
+	for range 60 {
+		id := kv.RequestID{Session: st.Uint64(), Seq: st.Uint64()}
+		r := st.clients.open(kv.Command{Table: st.family.Table, ID: id, Ops: []kv.Op{count(st.family)}})
+		requests, answers = append(requests, r), append(answers, st.send(r, st.leader()))
+	}
+	st.answered(answers...)
+	st.must(!slices.ContainsFunc(answers, func(a *answer) bool { return !a.ok() }), "a write of the burst failed")
+	return requests
+}
+
+func TestStoryUndatedRetriesSurvivePowerCutsDuringSpillsAndMerges(t *testing.T) {
+	settings := sixNodes()
+	settings.bufferSize, settings.retryWindow = bulkSpill, 100*retryWindow
+	tell(t, withShortLog(settings), func(st *stage) {
+		var requests []*request
+		for burst := range 12 {
+			requests = append(requests, st.sendUndated()...)
+			if burst%4 != 3 {
+				continue
+			}
+			st.each(func(m *machine) {
+				store := m.process.store
+				m.process.chores.add(func() error { return store.CollectRetryFiles(context.Background()) }, func() {})
+			})
+			st.wait(st.between(0, 20*ms))
+			powerCycle(st.site)
+			st.write()
+		}
+		files, _ := st.leader().drive.store.List("store/retries")
+		st.must(len(files) > 0, "the leader has no retry file")
+		if st.splitOff(); st.telling%2 == 1 {
+			st.move(st.watched(), st.outsiders()...)
+		}
+		st.write()
+		for some := range slices.Chunk(requests, 60) {
+			var retries []*answer
+			for _, r := range some {
+				retries = append(retries, st.send(r, st.leader()))
+			}
+			st.answered(retries...)
+			for _, retry := range retries {
+				st.must(retry.ok() && retry.Duplicate, "a retry got %+v", retry)
+			}
+		}
+	})
+}

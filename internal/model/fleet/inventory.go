@@ -1,0 +1,136 @@
+package fleet
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// InventoryLayout finds an inventory by its name. Every cell has shards, whatever its duty.
+func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
+	carts, exists := m.Table(inventory.Carts.Name(name))
+	if !exists {
+		return inventory.Layout{}, false
+	}
+	layout := inventory.Layout{ShardsPerCell: carts.Shards, Keep: carts.Keep, NoStandby: carts.NoStandby, Restored: carts.RestoredCells != ""}
+	for _, c := range m.Cells {
+		layout.Cells = append(layout.Cells, c.Name)
+	}
+	layout.Cells = carts.RestoredCells.AddTo(layout.Cells)
+	return layout, true
+}
+
+// A PlacedShard is an inventory's shard, with the span that holds it.
+type PlacedShard struct {
+	Inventory string
+	inventory.Shard
+	Span Span
+
+	Inherited Epoch // See Cell.InheritedLoss.
+}
+
+// Name tells the shard from all others in the fleet.
+func (s PlacedShard) Name() string { return s.Inventory + "/" + s.Shard.String() }
+
+// Shards returns the shards of every inventory.
+func (m *Map) Shards() (all []PlacedShard) {
+	for _, table := range m.orEmpty().Tables {
+		if table.Shards == 0 {
+			continue
+		}
+		name, _, _ := inventory.SplitTableName(table.Name)
+		layout, _ := m.InventoryLayout(name)
+		for _, cellName := range layout.Cells {
+			c, _ := m.Cell(cellName)
+			for number := range table.Shards {
+				s := PlacedShard{Inventory: name, Shard: inventory.Shard{Cell: cellName, Number: number}}
+				s.Span, _ = m.SpanAt(table.Name, s.Position())
+				s.Inherited = c.InheritedLoss[s.Name()]
+				all = append(all, s)
+			}
+		}
+	}
+	return all
+}
+
+// An Adoption took a span from one loss epoch to another.
+type Adoption struct {
+	PriorLoss Epoch `json:"prior_loss"`
+	Epoch     Epoch `json:"epoch"`
+}
+
+// maxLossless bounds a span's record. A shard that stays closed through more adoptions needs a repair.
+const maxLossless = 8
+
+// NoteLossless records that the adoption which retired a standby, if one did, lost no write.
+func (s *Span) NoteLossless(r RetiredCopy) {
+	if r.ByAdoption && !slices.Contains(s.Lossless, r.adoption()) {
+		s.Lossless = append(slices.Clone(s.Lossless[max(0, len(s.Lossless)+1-maxLossless):]), r.adoption())
+	}
+}
+
+func (r RetiredCopy) adoption() Adoption { return Adoption{r.PriorLoss, r.Epoch + 1} }
+
+// AsConfirmed returns the shard as it will be if the old standbys that have yet to be checked show that its adoptions since a
+// loss epoch lost nothing. It also returns their cells.
+func (s PlacedShard) AsConfirmed(settled Epoch) (_ PlacedShard, awaited []string) {
+	for _, r := range s.Span.RetiredCopies {
+		if r.ByAdoption && r.Unchecked != 0 && r.Epoch >= settled && !slices.Contains(s.Span.Lossless, r.adoption()) {
+			s.Span.NoteLossless(r)
+			awaited = append(awaited, r.Cell)
+		}
+	}
+	return s, awaited
+}
+
+// DroppedSince returns the copy with the writes that a shard has lost since a loss epoch. That is the one which the first
+// failover since then retired, for the shard was closed during any later ones. It returns nil if there has been no loss.
+//
+// It reports false unless every loss since then was a failover to a standby with no gap, or a lossless adoption.
+// Only such a loss leaves the shard with a prefix of its writes that includes all those on which a transfer has relied.
+func (s PlacedShard) DroppedSince(settled Epoch) (first *RetiredCopy, replayable bool) {
+	for loss := max(settled, s.Inherited); loss < s.Span.LossEpoch; {
+		if i := slices.IndexFunc(s.Span.Lossless, func(a Adoption) bool { return a.PriorLoss == loss }); i >= 0 {
+			loss = s.Span.Lossless[i].Epoch
+			continue
+		}
+		i := slices.IndexFunc(s.Span.RetiredCopies, func(r RetiredCopy) bool { return r.Failover != 0 && r.PriorLoss == loss && r.Epoch >= loss })
+		if i < 0 || s.Span.RetiredCopies[i].Uncertain || s.Span.RetiredCopies[i].Whole {
+			return nil, false
+		}
+		if first == nil {
+			first = &s.Span.RetiredCopies[i]
+		}
+		loss = s.Span.RetiredCopies[i].Epoch + 1
+	}
+	return first, true
+}
+
+// MethodSalvageShard is served by a span manager. It takes a ShardSalvageRequest, and returns a ShardSalvagePage.
+const MethodSalvageShard = "salvage-shard"
+
+// CodePartialSalvage is its refusal if the old home can never list exactly what was dropped.
+const CodePartialSalvage = "partial_salvage"
+
+// A ShardSalvageRequest asks for the writes that one failover dropped at a shard's position.
+type ShardSalvageRequest struct {
+	Copy     keyspace.TableID  `json:"copy"`
+	Failover FailoverID        `json:"failover"`
+	Position keyspace.Position `json:"position"`
+	Place    []byte            `json:"place,omitempty"` // The last page's Next.
+}
+
+// A ShardSalvagePage has some of those writes, the oldest first. Together the pages have them all, and no others.
+type ShardSalvagePage struct {
+	Writes []DroppedWrite `json:"writes"`
+	Next   []byte         `json:"next,omitempty"`
+}
+
+// SpanAt finds the span that holds a position of a table.
+func (m *Map) SpanAt(table string, p keyspace.Position) (Span, bool) {
+	if i, found := slices.BinarySearchFunc(m.orEmpty().Spans, Span{Table: table, First: p, Last: p}, compareSpans); found {
+		return m.Spans[i], true
+	}
+	return Span{}, false
+}

@@ -1,0 +1,138 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// A SharedTable has no spans or ranges of its own. Its keys are stored in a Table, its group, whose policy it has. See
+// package sharedtable.
+type SharedTable struct {
+	Name  string `json:"name"`
+	Group string `json:"group"`
+
+	// Number stands for the table in its aliases. Nothing is stored under it.
+	Number   uint32   `json:"number"`
+	Revision Revision `json:"revision"`
+
+	// The record of a table that is Dropped stays, to outrank the older ones. Drops counts those of its name.
+	Dropped bool   `json:"dropped,omitempty"`
+	Drops   uint32 `json:"drops,omitempty"`
+}
+
+// A client names a table only by the ID that its routes give for a copy. For a shared table that is an alias: a high bit, the
+// table's Number, and the low bits of the copy's ID. Those make the client forget its routes when a cell gets another copy.
+// The fleet's own copies have the high bit too, but clients never name those, and nodes never name aliases.
+const (
+	aliasCopyBits = 12
+
+	// The Number of a SharedTable is at least FirstSharedNumber, and below SharedNumberLimit.
+	FirstSharedNumber = 1
+	SharedNumberLimit = uint32(FirstSystemCopy) >> aliasCopyBits
+)
+
+// Alias returns the ID by which clients know the table's part of one of its group's copies.
+func (t SharedTable) Alias(groupCopy keyspace.TableID) keyspace.TableID {
+	return FirstSystemCopy | keyspace.TableID(t.Number)<<aliasCopyBits | groupCopy%(1<<aliasCopyBits)
+}
+
+// MayBeAlias reports whether an ID that a client has sent has the form of an alias.
+func MayBeAlias(id keyspace.TableID) bool { return IsSystem(id) && numberOf(id) >= FirstSharedNumber }
+
+func numberOf(alias keyspace.TableID) uint32 { return uint32(alias-FirstSystemCopy) >> aliasCopyBits }
+
+func orderSharedTables(a, b SharedTable) int { return cmp.Compare(a.Name, b.Name) }
+
+func (t SharedTable) compareAge(other SharedTable) int {
+	return cmp.Compare(t.Revision, other.Revision)
+}
+
+// SharedTable finds a shared table by its name. A directory that had forgotten a Table may have given its name to a shared
+// one, and the name then means the Table.
+func (m *Map) SharedTable(name string) (SharedTable, bool) {
+	table := m.SharedRecord(name)
+	if _, taken := m.Table(name); taken || table.Group == "" || table.Dropped {
+		return SharedTable{}, false
+	}
+	return table, true
+}
+
+// SharedRecord returns the record for a name even if it means no table now. If there is none, only its Name is set.
+func (m *Map) SharedRecord(name string) SharedTable {
+	if i, found := slices.BinarySearchFunc(m.orEmpty().SharedTables, SharedTable{Name: name}, orderSharedTables); found {
+		return m.SharedTables[i]
+	}
+	return SharedTable{Name: name}
+}
+
+// StoredIn returns the Table that has the keys of a table, which is either that table or its group. It does not find
+// a table that is being dropped.
+func (m *Map) StoredIn(name string) (Table, bool) {
+	shared, _ := m.SharedTable(name)
+	table, found := m.Table(cmp.Or(shared.Group, name))
+	return table, found && !table.Dropping
+}
+
+// Resolved is a shared table as one map has it.
+type Resolved struct {
+	SharedTable
+	Purges uint32 // Of its group.
+}
+
+// Aliases tell one cell's nodes what clients mean by an alias. Nil Aliases know of none.
+type Aliases struct {
+	tables map[uint32]Resolved
+	spans  []Span // Those with a copy in the cell.
+	cell   string
+}
+
+// Aliases returns those of a cell. A Number that two tables have, from two directories, means neither.
+func (m *Map) Aliases(cell string) *Aliases {
+	if len(m.orEmpty().SharedTables) == 0 {
+		return nil
+	}
+	a := &Aliases{cell: cell, tables: make(map[uint32]Resolved, len(m.SharedTables))}
+	for _, t := range m.SharedTables {
+		_, ambiguous := a.tables[t.Number]
+		if _, taken := m.Table(t.Name); ambiguous || taken || t.Dropped {
+			t.Group = ""
+		}
+		group, _ := m.Table(t.Group)
+		a.tables[t.Number] = Resolved{t, group.Purge.Number}
+	}
+	for _, s := range m.Spans {
+		if s.Home.Cell == cell || s.Standby != nil && s.Standby.Cell == cell || s.Incoming != nil && s.Incoming.Cell == cell {
+			a.spans = append(a.spans, s)
+		}
+	}
+	return a
+}
+
+// Resolve returns the table and the group's copy that an alias stands for at a position. Should the standby and the incoming
+// copy have one alias, it means the standby.
+func (a *Aliases) Resolve(alias keyspace.TableID, p keyspace.Position) (table Resolved, groupCopy keyspace.TableID, found bool) {
+	if a == nil {
+		return Resolved{}, 0, false
+	}
+	t := a.tables[numberOf(alias)]
+	i, found := sort.Find(len(a.spans), func(i int) int {
+		s := &a.spans[i]
+		return cmp.Or(strings.Compare(t.Group, s.Table), cmp.Compare(p, min(max(p, s.First), s.Last)))
+	})
+	if !found {
+		return Resolved{}, 0, false
+	}
+	switch s := &a.spans[i]; {
+	case s.Standby != nil && s.Standby.Cell == a.cell && t.Alias(s.Standby.Table) == alias:
+		return t, s.Standby.Table, true
+	case s.Home.Cell == a.cell && t.Alias(s.Home.Table) == alias:
+		return t, s.Home.Table, true
+	case s.Incoming != nil && s.Incoming.Cell == a.cell && t.Alias(s.Incoming.Table) == alias:
+		return t, s.Incoming.Table, true
+	}
+	return Resolved{}, 0, false
+}

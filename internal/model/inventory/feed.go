@@ -1,0 +1,30 @@
+package inventory
+
+import "bytes"
+
+// rowOf returns a key of the table of carts without its shard's tag.
+func rowOf(key []byte) (shard, row []byte) {
+	shard, row, _ = bytes.Cut(key, []byte("}/"))
+	return bytes.TrimPrefix(shard, []byte("{")), row
+}
+
+// DescribesCart reports whether a write to a key of the table of carts belongs in the inventory's change feed.
+func DescribesCart(key []byte) bool {
+	_, row := rowOf(key)
+	return bytes.HasPrefix(row, []byte(rowCart)) || bytes.HasPrefix(row, []byte(rowCanceled))
+}
+
+// CartOfChange returns what a write for which DescribesCart holds has made of its cart. An order that is canceled after it
+// was archived has only its state. It returns false for a write that only prepares a cart for the archive.
+func CartOfChange(key, value []byte) (id CartID, record Record, changed bool, err error) {
+	name, row := rowOf(key)
+	shard, err := parseShard(string(name))
+	if err == nil {
+		id, err = shard.cartAt(key)
+	}
+	if err != nil || bytes.HasPrefix(row, []byte(rowCanceled)) {
+		return id, Record{State: Canceled}, true, err
+	}
+	record, err = DecodeRecord(value)
+	return id, record, !record.Sealed, err
+}

@@ -1,0 +1,32 @@
+package inventory
+
+import (
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/lab/golden"
+)
+
+func TestPinnedFormats(t *testing.T) {
+	f := golden.New(t)
+	defer f.Check()
+	record := golden.Full[Record]()
+	record.State = Placed // A hold cannot be sealed.
+	golden.Sample(f, "cart", record, (*Record).encode, DecodeRecord)
+
+	id := CartID{Cell: "east", Born: 0x663a1f0c2b000, Random: 0x5e0c41d2a97b3f68}
+	shard, err := Layout{Cells: []string{"east"}, ShardsPerCell: 6}.ShardOf(id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	golden.Sample(f, "key of a cart", id, func(id *CartID) []byte { return shard.cartKey(*id) }, shard.cartAt)
+	golden.Sample(f, "key in the archive", id, func(id *CartID) []byte { return archiveKey(*id) }, archivedCartAt)
+	f.Linef("tables: %s %s %s", Items.Name("shop"), Carts.Name("shop"), Archive.Name("shop"))
+	for _, key := range [][]byte{
+		homeKey("hat", rowStocked), homeKey("hat", rowFree), requestKey("hat", "delivery-1"),
+		homeKey("hat", rowGranted+shard.String()), homeKey("hat", rowReclaimed+shard.String()),
+		shard.itemKey("hat", rowReceived), shard.itemKey("hat", rowReturned), shard.canceledKey(id), shard.dueKey(id, 255),
+		shard.key(rowRepairing, "hat"), shard.key(rowHorizon), shard.key(rowOpen), shard.key(rowSettled), shard.key(rowReplaying),
+	} {
+		f.Linef("key: %s", key)
+	}
+}

@@ -1,0 +1,128 @@
+package sharedtable
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// Rewrite turns a valid command for a shared table into one for its group, except for cmd.Table. It changes cmd.Ops in place.
+// If restore is not nil, the command's result must pass through it on its way to the client.
+func Rewrite(cmd *kv.Command, table string) (restore func(kv.Result) kv.Result) {
+	cmd.SharedTable = table
+	if !cmd.ID.IsZero() {
+		cmd.ID.Session ^= xxhash.Sum64String(table) // The same ID in another table is another request. This is part of the disk format.
+	}
+	if cmd.Ops[0].Feed {
+		return nil // The range picks the changes of cmd.SharedTable.
+	}
+	if cmd.Ops[0].Kind == kv.Scan {
+		return rewriteScan(&cmd.Ops[0], table).restore
+	}
+	const usualOverhead = len("={}")
+	size, adds := 0, false
+	for i := range cmd.Ops {
+		size += len(table) + usualOverhead + len(cmd.Ops[i].Key)
+		adds = adds || cmd.Ops[i].Kind == kv.Add
+	}
+	keys := make([]byte, 0, size)
+	for i := range cmd.Ops {
+		start := len(keys)
+		keys = AppendKey(keys, table, cmd.Ops[i].Key)
+		cmd.Ops[i].Key = slices.Clip(keys[start:])
+	}
+	if adds {
+		return storedOps(cmd.Ops).restoreDetail
+	}
+	return nil
+}
+
+type storedOps []kv.Op
+
+// restoreDetail corrects the key that the failure of an Add quotes.
+func (ops storedOps) restoreDetail(result kv.Result) kv.Result {
+	if result.Detail != "" && result.FailedOp < len(ops) {
+		stored := ops[result.FailedOp].Key
+		_, key, _ := ParseKey(stored)
+		result.Detail = strings.Replace(result.Detail, strconv.Quote(string(stored)), strconv.Quote(string(key)), 1)
+	}
+	return result
+}
+
+// A scan is what a client asked of a shared table.
+type scan struct {
+	table      string
+	acrossTags bool
+	prefix     []byte
+	limit      int
+	last       keyspace.Position // Of its segment.
+}
+
+// lowest returns what sorts just before the table's keys.
+func (s scan) lowest() []byte { return append([]byte(s.table), formTagged) }
+
+func rewriteScan(op *kv.Op, table string) scan {
+	segment, acrossTags := kv.ParseSegment(op.Value)
+	s := scan{table: table, acrossTags: acrossTags, last: segment.Last, prefix: bytes.Clone(op.Key), limit: op.Limit}
+	if !s.acrossTags { // Every key with the prefix has a tag in braces, and those keep their order.
+		op.Key, op.After = append(s.lowest(), op.Key...), append(s.lowest(), op.After...)
+		return s
+	}
+	// The other forms do not keep a prefix, so the range lists all of the table's keys, and restore picks from them.
+	op.Key = []byte(table)
+	if len(s.prefix) > 0 {
+		op.Limit = kv.MaxScanLimit
+	}
+	if len(op.After) == 0 {
+		op.After = s.lowest()
+	} else {
+		op.After = AppendKey(nil, table, op.After)
+	}
+	return s
+}
+
+func (s scan) restore(page kv.Result) kv.Result {
+	stored := page.Items
+	page.Items = nil
+	for _, item := range stored {
+		if s.acrossTags && !item.Found {
+			next, more := s.restoreCursor(item)
+			if page.More = more; more {
+				page.Items = append(page.Items, next)
+			}
+			break
+		}
+		table, key, ok := ParseKey(item.Key)
+		if !ok || string(table) != s.table || !bytes.HasPrefix(key, s.prefix) {
+			continue
+		}
+		if len(page.Items) == s.limit {
+			last := page.Items[s.limit-1].Key
+			rest := kv.Segment{First: keyspace.PositionOf(last), Last: s.last}
+			page.Items, page.More = append(page.Items, kv.Item{Key: last, Value: rest.Encode()}), true
+			break
+		}
+		item.Key = key
+		page.Items = append(page.Items, item)
+	}
+	return page
+}
+
+// restoreCursor translates the place from which a scan across tags goes on. The range may have stopped at another table's key,
+// which the client must not see.
+func (s scan) restoreCursor(cursor kv.Item) (_ kv.Item, more bool) {
+	rest, _ := kv.ParseSegment(cursor.Value)
+	switch table, key, ok := ParseKey(cursor.Key); {
+	case ok && string(table) == s.table:
+		return kv.Item{Key: key, Value: cursor.Value}, true
+	case bytes.Compare(cursor.Key, s.lowest()) < 0: // This table's keys at the position are still to come.
+		return kv.Item{Value: cursor.Value}, true
+	}
+	return kv.Item{Value: kv.Segment{First: rest.First + 1, Last: rest.Last}.Encode()}, rest.First < rest.Last
+}

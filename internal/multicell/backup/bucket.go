@@ -1,0 +1,172 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// BucketScheme starts the name of a Bucket.
+const BucketScheme = "s3://"
+
+// claimFile is written only if it does not exist, so that two backups never share a path.
+const claimFile = rowsFolder + "/claimed"
+
+// A Bucket is a path in S3-compatible storage. Nodes write its files: see upload.go.
+type Bucket struct {
+	s3     *minio.Core
+	name   string
+	prefix string // Empty, or ending in a slash.
+}
+
+// OpenBucket takes a name like s3://BUCKET/PATH, and the usual AWS_ variables. It calls nobody. The credentials come from
+// those variables or from the shared credentials file, and never from a machine's instance metadata.
+func OpenBucket(location string) (*Bucket, error) {
+	name, path, _ := strings.Cut(strings.TrimPrefix(location, BucketScheme), "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "%q is not like s3://BUCKET/PATH: %v", location, err)
+	}
+	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(address)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "AWS_ENDPOINT_URL must be like https://HOST:PORT, not %q", address)
+	}
+	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
+		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "there are no credentials for %s", location).
+			Advise("Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE.")
+	}
+	s3, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	})
+	if err != nil {
+		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "cannot use the endpoint %q: %v", address, err)
+	}
+	return &Bucket{s3: s3, name: name, prefix: strings.TrimPrefix(strings.Trim(path, "/")+"/", "/")}, nil
+}
+
+func (b *Bucket) String() string { return strings.TrimSuffix(BucketScheme+b.name+"/"+b.prefix, "/") }
+
+// failure explains an error of the storage, or returns nil for none.
+func (b *Bucket) failure(err error) error {
+	switch answer := minio.ToErrorResponse(err); {
+	case err == nil:
+		return nil
+	case answer.Code == minio.NoSuchKey:
+		return fs.ErrNotExist
+	case answer.Code == minio.NoSuchBucket, answer.StatusCode == http.StatusForbidden:
+		return adminapi.Errorf(adminapi.Invalid, CodeStorage, "bucket %s: %v", b.name, err)
+	}
+	return adminapi.Errorf(adminapi.Refused, CodeStorage, "bucket %s: %v", b.name, err)
+}
+
+func (b *Bucket) check(ctx context.Context) error {
+	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
+		if object.Err != nil || !strings.HasSuffix(object.Key, "/") { // Consoles make an empty object to show a folder.
+			return b.failure(object.Err)
+		}
+	}
+	return cmp.Or(context.Cause(ctx), fmt.Errorf("%s: %w", b, fs.ErrNotExist))
+}
+
+func (b *Bucket) claim(ctx context.Context) error {
+	if err := b.check(ctx); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, errInUse(b))
+	}
+	var unlessPresent minio.PutObjectOptions
+	unlessPresent.SetMatchETagExcept("*")
+	err := b.put(ctx, claimFile, []byte(time.Now().UTC().Format(time.RFC3339)), unlessPresent)
+	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusPreconditionFailed || status == http.StatusConflict {
+		return errInUse(b)
+	}
+	return b.failure(err)
+}
+
+func (b *Bucket) put(ctx context.Context, name string, contents []byte, o minio.PutObjectOptions) error {
+	o.SendContentMd5, o.DisableContentSha256 = true, true
+	_, err := b.s3.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(contents), int64(len(contents)), o)
+	return err
+}
+
+func (b *Bucket) saveManifest(ctx context.Context, text []byte) error {
+	return b.failure(b.put(ctx, manifestFile, text, minio.PutObjectOptions{ContentType: "application/json"}))
+}
+
+func (b *Bucket) clear(ctx context.Context) error {
+	if err := b.s3.RemoveObject(ctx, b.name, b.prefix+manifestFile, minio.RemoveObjectOptions{}); err != nil {
+		return b.failure(err)
+	}
+	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + rowsFolder + "/", Recursive: true}) {
+		err := object.Err
+		if err == nil {
+			err = b.s3.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{})
+		}
+		if err != nil {
+			return b.failure(err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (b *Bucket) open(ctx context.Context, name string) (io.ReadCloser, error) {
+	d := &download{ctx: ctx, bucket: b, name: name}
+	return d, d.connect()
+}
+
+// A download reads an object, and goes on from where a connection broke. A restore is paced, and may read one for hours.
+type download struct {
+	io.ReadCloser
+	ctx    context.Context
+	bucket *Bucket
+	name   string
+	offset int64
+}
+
+// mostBreaks is how often in a row a download's connection may break before it has given a byte.
+const mostBreaks = 5
+
+func (d *download) connect() error {
+	var o minio.GetObjectOptions
+	if d.offset > 0 {
+		o.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
+	}
+	body, _, _, err := d.bucket.s3.GetObject(d.ctx, d.bucket.name, d.bucket.prefix+d.name, o)
+	if err == nil {
+		d.ReadCloser = body
+	}
+	return d.bucket.failure(err)
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	for breaks := 1; ; breaks++ {
+		n, err := d.ReadCloser.Read(p)
+		d.offset += int64(n)
+		switch {
+		case err == nil || err == io.EOF:
+			return n, err
+		case n > 0:
+			return n, nil // The next read fails in the same way.
+		case breaks == mostBreaks:
+			return 0, d.bucket.failure(err)
+		}
+		d.ReadCloser.Close()
+		if err := d.connect(); err != nil {
+			return 0, err
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A Store holds the files of one backup. It is a Folder or a Bucket.
+type Store interface {
+	fmt.Stringer
+
+	// claim fails unless the store is empty. Of two backups that try at once, one fails.
+	claim(context.Context) error
+
+	// fill writes a file for each of a reader's parts, and notes in it what it holds.
+	fill(context.Context, *reader, []File) error
+
+	// saveManifest makes the backup whole, and durable.
+	saveManifest(context.Context, []byte) error
+
+	// clear deletes all that was written since the claim.
+	clear(context.Context) error
+
+	// These fail with fs.ErrNotExist if there is no such store, or no such file.
+	check(context.Context) error
+	open(ctx context.Context, name string) (io.ReadCloser, error)
+}
+
+// A Folder is a path on the machine that runs the command, through which all the rows pass.
+type Folder string
+
+func (d Folder) String() string          { return string(d) }
+func (d Folder) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d Folder) claim(context.Context) error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(d))
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
+		return errInUse(d)
+	}
+	return os.Mkdir(d.path(rowsFolder), 0o700)
+}
+
+func errInUse(s Store) error {
+	return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", s).Advise("Give each backup a folder of its own.")
+}
+
+func (d Folder) fill(ctx context.Context, r *reader, files []File) error {
+	return r.eachPart(ctx, readsAtOnce, func(ctx context.Context, i int, c *Cursor) error {
+		return d.write(&files[i], func(add func([]byte, int) error) error {
+			for !c.Done {
+				before := c.Part
+				page, err := c.next(ctx, r.fleet, r.pacer, time.Now())
+				if err == nil {
+					err = add(page.Data, page.Rows)
+				}
+				if err != nil {
+					return err
+				}
+				r.count(before, c, page.Rows, len(page.Data))
+			}
+			return nil
+		})
+	})
+}
+
+// write creates a file from the pages that fill adds.
+func (d Folder) write(f *File, fill func(add func(rows []byte, n int) error) error) error {
+	file, err := os.OpenFile(d.path(f.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var contents Tally
+	if err := fill(func(rows []byte, n int) error { return contents.write(file, rows, n) }); err != nil {
+		return err
+	}
+	return errors.Join(contents.describe(f), file.Sync())
+}
+
+func (d Folder) saveManifest(_ context.Context, text []byte) error {
+	draft := d.path(filepath.Join(rowsFolder, manifestFile))
+	if err := os.WriteFile(draft, text, 0o600); err != nil {
+		return err
+	}
+	if err := errors.Join(syncPath(draft), syncPath(filepath.Dir(draft))); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft, d.path(manifestFile)), syncPath(string(d)), syncPath(d.path("..")))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d Folder) clear(context.Context) error {
+	return errors.Join(os.RemoveAll(d.path(manifestFile)), os.RemoveAll(d.path(rowsFolder)))
+}
+
+func (d Folder) check(context.Context) error {
+	_, err := os.Stat(string(d))
+	return err
+}
+
+func (d Folder) open(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(d.path(name))
+}

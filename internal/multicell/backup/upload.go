@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// Each file in a Bucket is a multipart upload. The command signs a URL for one piece, and a node of the part's cell reads
+// that piece and sends it there. So no row passes through the command, no node sees the credentials, and no node keeps any
+// state: if one fails, another sends its piece again. See journal/4210.
+
+const (
+	// S3 takes 10,000 pieces of at least 5 MiB. They grow by leastPiece after each thousand, so a file may have 430 GiB.
+	leastPiece      = 8 << 20
+	piecesOfOneSize = 1000
+
+	// rateOfOneUpload is what one node is asked to read in a second, at most. A higher rate takes more nodes at once.
+	rateOfOneUpload = DefaultRate / readsAtOnce
+
+	urlLife = 12 * time.Hour // A piece is read before it is sent, which at a low rate takes long.
+)
+
+// uploaders hands out the nodes of each cell in turn.
+type uploaders struct {
+	fleet  nodeCaller
+	byCell map[string][]string
+	turns  map[string]*atomic.Uint32
+}
+
+// A nodeCaller is a Fleet that can call a particular node.
+type nodeCaller interface {
+	CallNode(ctx context.Context, addr, method string, request, reply any) error
+}
+
+func findUploaders(ctx context.Context, f Fleet) (*uploaders, error) {
+	caller, ok := f.(nodeCaller)
+	if !ok {
+		return nil, errors.New("a backup to a bucket must be able to reach every node")
+	}
+	status, err := call(ctx, f, adminapi.MethodStatus, adminapi.StatusRequest{})
+	u := &uploaders{fleet: caller, byCell: map[string][]string{}, turns: map[string]*atomic.Uint32{}}
+	for _, n := range status.Nodes {
+		if n.State == adminapi.Live {
+			for _, cell := range []string{n.Cell, anyCell} {
+				u.byCell[cell], u.turns[cell] = append(u.byCell[cell], n.Addr), new(atomic.Uint32)
+			}
+		}
+	}
+	if err == nil && len(u.byCell) == 0 {
+		err = adminapi.Errorf(adminapi.Refused, CodeUnavailable, "no node is live")
+	}
+	return u, err
+}
+
+// anyCell lists every node. Those serve a cell that did not answer for the status.
+const anyCell = ""
+
+// send has the next node read a piece and upload it.
+func (u *uploaders) send(ctx context.Context, req PieceRequest) (reply Piece, err error) {
+	cell := req.Cursor.Part.Cell
+	if u.byCell[cell] == nil {
+		cell = anyCell
+	}
+	addr := u.byCell[cell][u.turns[cell].Add(1)%uint32(len(u.byCell[cell]))]
+	err = u.fleet.CallNode(ctx, addr, MethodUploadPiece.Name, req, &reply)
+	return reply, err
+}
+
+func (b *Bucket) fill(ctx context.Context, r *reader, files []File) error {
+	nodes, err := findUploaders(ctx, r.fleet)
+	if err != nil {
+		return err
+	}
+	atOnce := max(readsAtOnce, int(r.pacer.rate/rateOfOneUpload))
+	return r.eachPart(ctx, atOnce, func(ctx context.Context, i int, c *Cursor) error {
+		return b.upload(ctx, &files[i], *c, func(req PieceRequest) (piece Piece, err error) {
+			req.Rate = r.pacer.rate / float64(min(atOnce, int(r.left[c.Part.Cell].Load())))
+			attempt := func(context.Context) error { // The node bounds its own waits.
+				req.Now = time.Now()
+				piece, err = nodes.send(ctx, req)
+				return err
+			}
+			if attempt(ctx) != nil && !isFinal(err) { // A piece may take minutes, so patience counts from the first failure.
+				err = persist(ctx, r.fleet, req.Cursor.Part, attempt)
+			}
+			if err == nil {
+				r.count(req.Cursor.Part, &piece.Cursor, int(piece.Tally.Rows-req.Tally.Rows), piece.Read)
+			}
+			return piece, err
+		})
+	})
+}
+
+// upload writes one file, and leaves no pieces behind if it fails.
+func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(PieceRequest) (Piece, error)) error {
+	object := b.prefix + f.Name
+	id, err := b.s3.NewMultipartUpload(context.WithoutCancel(ctx), b.name, object, minio.PutObjectOptions{}) // Its ID must not be lost.
+	if err != nil {
+		return b.failure(err)
+	}
+	completed := false
+	defer func() {
+		if !completed {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+			defer cancel()
+			_ = b.s3.AbortMultipartUpload(ctx, b.name, object, id) // The bucket's lifecycle rule is for those that this misses.
+		}
+	}()
+	var pieces []minio.CompletePart
+	last := Piece{Cursor: from}
+	for number := 1; !last.Cursor.Done; number++ {
+		target, err := b.s3.Presign(ctx, http.MethodPut, b.name, object, urlLife, url.Values{"uploadId": {id}, "partNumber": {strconv.Itoa(number)}})
+		if err != nil {
+			return b.failure(err)
+		}
+		last, err = send(PieceRequest{URL: target.String(), Cursor: last.Cursor, Tally: last.Tally, Size: leastPiece * (1 + number/piecesOfOneSize)})
+		if err != nil {
+			return err
+		}
+		if last.ETag != "" {
+			pieces = append(pieces, minio.CompletePart{PartNumber: number, ETag: last.ETag})
+		}
+	}
+	if len(pieces) == 0 {
+		err = b.put(ctx, f.Name, nil, minio.PutObjectOptions{})
+	} else {
+		_, err = b.s3.CompleteMultipartUpload(context.WithoutCancel(ctx), b.name, object, id, pieces, minio.PutObjectOptions{})
+		completed = err == nil
+	}
+	if err != nil {
+		return b.failure(err)
+	}
+	return last.Tally.describe(f)
+}

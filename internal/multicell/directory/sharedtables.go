@@ -1,0 +1,134 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+const (
+	// A table that asks for neither gets spans of its own while the fleet has fewer than ownTablesUnasked such tables, and
+	// fewer than ownSpansUnasked spans. The rest of the map is left for groups, inventories, and tables that ask.
+	ownTablesUnasked = 16
+	ownSpansUnasked  = 3000
+
+	// maxSharedTables keeps their records, which every node has, within about 1.5 MB.
+	maxSharedTables = 10_000
+)
+
+// provideTableEverywhere serves MethodCreateTable. A shared table is ready once every live cell has stored it, and one
+// cell at least. A new leader cannot yet tell which cells are live, and so waits for all.
+func (d *Directory) provideTableEverywhere(t *actor.Task, spec adminapi.TableSpec) (adminapi.Progress, error) {
+	progress, err := decide(t, d, (*draft).provideTable, spec)
+	if _, shared := d.Map().SharedTable(spec.Name); err != nil || !shared || !progress.Done() {
+		return progress, err
+	}
+	storedSomewhere := false
+	for _, c := range d.Map().Cells {
+		hasStored := func() bool {
+			_, has := d.history.Find(d.view.cells[c.Name].digest).SharedTable(spec.Name)
+			return has
+		}
+		if d.look(t).silence(c.Name) < liveFor && !t.Until(fleet.RenewEvery, hasStored) {
+			return adminapi.Progress{WaitsFor: c.Name + " has yet to store table " + spec.Name}, nil
+		}
+		storedSomewhere = storedSomewhere || hasStored()
+	}
+	if !storedSomewhere {
+		return adminapi.Progress{WaitsFor: "no cell has stored table " + spec.Name + ", because none reports to the directory"}, nil
+	}
+	return progress, nil
+}
+
+// shares reports whether a table is, or is to be, a shared one.
+func (d *draft) shares(spec adminapi.TableSpec) (bool, error) {
+	_, isShared := d.Map.SharedTable(spec.Name)
+	_, hasOwn := d.Map.Table(spec.Name)
+	hasOwn = hasOwn || spec.Name == defaultTable.Name
+	switch {
+	case isShared && spec.Spans == adminapi.SpansOwn, hasOwn && spec.Spans == adminapi.SpansShared:
+		return false, errTableExists(spec.Name)
+	case isShared || hasOwn || !isOrdinary(spec.Name):
+		return isShared, nil
+	case spec.Spans != "":
+		return spec.Spans == adminapi.SpansShared, nil
+	}
+	own := slices.DeleteFunc(slices.Clone(d.Map.Tables), func(t fleet.Table) bool { return !isOrdinary(t.Name) })
+	return len(own) >= ownTablesUnasked || len(d.Map.Spans) >= ownSpansUnasked, nil
+}
+
+// isOrdinary reports whether a table is none of the fleet's own, a group, or a part of an inventory.
+func isOrdinary(name string) bool { return !strings.ContainsAny(name, "(:") }
+
+// createSharedTable adds a table to the group for its policy, which it lays out if there is none.
+func (d *draft) createSharedTable(table fleet.Table) error {
+	table.Regions = slices.Compact(slices.Sorted(slices.Values(table.Regions)))
+	if err := d.checkTable(table); err != nil {
+		return err
+	}
+	existing, exists := d.Map.StoredIn(table.Name)
+	switch {
+	case exists && !samePolicy(existing, table):
+		return errTableExists(table.Name)
+	case exists:
+		return nil
+	case !d.informed():
+		return errUninformed
+	case !d.warm():
+		return d.checkHeard("")
+	case len(d.Map.SharedTables) >= maxSharedTables && !d.Map.SharedRecord(table.Name).Dropped:
+		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "a fleet has at most %d names of shared tables, including dropped ones", maxSharedTables)
+	}
+	group := table
+	policy := fmt.Sprint(table.Replicas, table.Regions, table.NoStandby, int64(table.LagLimit))
+	if table.Feed.On() {
+		policy += fmt.Sprint(" feed ", table.Feed.Retention)
+	}
+	if table.Home != "" || table.WaitRemote {
+		policy += fmt.Sprint(" home ", table.Home, " waits ", table.WaitRemote)
+	}
+	group.Name = sharedtable.GroupName(uint32(xxhash.Sum64String(policy)))
+	if err := d.ensureTable(group); err != nil {
+		return err
+	}
+	record := d.Map.SharedRecord(table.Name)
+	record.Group, record.Dropped = group.Name, false
+	d.putSharedTable(record, "created")
+	return nil
+}
+
+// putSharedTable gives a table a number that none has. It starts from the name's hash, so that a directory which has
+// forgotten the table gives it the same again.
+func (d *draft) putSharedTable(table fleet.SharedTable, what string) {
+	const numbers = uint64(fleet.SharedNumberLimit - fleet.FirstSharedNumber)
+	for n := xxhash.Sum64String(table.Name); ; n++ {
+		table.Number = fleet.FirstSharedNumber + uint32(n%numbers)
+		if !slices.ContainsFunc(d.Map.SharedTables, func(other fleet.SharedTable) bool { return other.Number == table.Number }) {
+			break
+		}
+	}
+	table.Revision = (table.Revision + 1).In(d.Map.Era)
+	d.Map = d.Map.Merge(&fleet.Map{SharedTables: []fleet.SharedTable{table}})
+	d.tell("shared table "+table.Name+" "+what, fleet.Span{})
+}
+
+// renumberSharedTables gives new numbers to tables that have the same, because one was created while the other was forgotten.
+// Neither may keep it, since clients of both have it in their routes.
+func (d *draft) renumberSharedTables() {
+	uses := map[uint32]int{}
+	for _, table := range d.Map.SharedTables {
+		uses[table.Number]++
+	}
+	for _, table := range d.Map.SharedTables {
+		if uses[table.Number] > 1 {
+			d.putSharedTable(table, "has a new number")
+		}
+	}
+}

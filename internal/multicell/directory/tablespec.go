@@ -1,0 +1,29 @@
+package directory
+
+import (
+	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// tableOfSpec returns the record of a new table.
+func (d *draft) tableOfSpec(spec adminapi.TableSpec) fleet.Table {
+	return fleet.Table{
+		Name: spec.Name, Replicas: spec.Replicas, Regions: spec.Regions, NoStandby: spec.NoStandby, LagLimit: spec.LagLimit.Duration(),
+		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells, OwnSpans: spec.Spans == adminapi.SpansOwn,
+		Feed: spec.FeedAfter(changefeed.Settings{}, d.wall), Home: spec.Home, WaitRemote: spec.WaitRemote,
+	}
+}
+
+// SpecOf describes a table's record.
+func SpecOf(t fleet.Table) adminapi.TableSpec {
+	spec := adminapi.TableSpec{
+		Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: adminapi.MillisOf(t.LagLimit),
+		Shards: t.Shards, Keep: adminapi.MillisOf(t.Keep), RestoredCells: t.RestoredCells, Feed: adminapi.MillisOf(t.Feed.Retention),
+		Home: t.Home, WaitRemote: t.WaitRemote,
+	}
+	if t.OwnSpans {
+		spec.Spans = adminapi.SpansOwn
+	}
+	return spec
+}

@@ -1,0 +1,32 @@
+package spanmanager
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// salvageShard serves fleet.MethodSalvageShard. Its list is replayed with nobody to check it, so it refuses unless the
+// backlog has exactly the writes that were dropped. Rows that stand in for lost entries would show no deletes.
+func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (page fleet.ShardSalvagePage, _ error) {
+	parts := e.retiredPartsFrom(fleet.SalvageCursor{Table: req.Copy, From: req.Position})
+	i := slices.IndexFunc(parts, func(w retiredPart) bool {
+		return w.Failover == req.Failover && w.bounds.Contains(req.Copy, req.Position)
+	})
+	if i < 0 || !parts[i].CutKnown {
+		return page, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s does not know yet which of its writes were dropped", e.config.Name)
+	}
+	w := parts[i]
+	w.bounds.First, w.bounds.Last = req.Position, req.Position
+	answer, uncertain, err := e.readRetired(t, w, req.Place)
+	if err != nil {
+		return page, err
+	}
+	if uncertain || answer.Partial || answer.LacksDeletes || w.unrecordedDeletes || w.Stray {
+		return page, adminapi.Errorf(adminapi.Refused, fleet.CodePartialSalvage,
+			"%s cannot list exactly what was dropped, because its backlog overflowed or it went back to older data", e.config.Name)
+	}
+	return fleet.ShardSalvagePage{Writes: answer.Writes, Next: answer.Place}, nil
+}

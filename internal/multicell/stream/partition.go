@@ -1,0 +1,345 @@
+package stream
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// A receiver does not carry a large or busy span itself. It divides the copy into partitions, each of whole ranges, and
+// the node that leads a partition's first range pulls, stores and applies that partition's entries; see partitionworker.go.
+// The receiver still decides every segment, as the coordinator of a two-phase commit.
+//
+//  1. The workers say how far they have received, and the receiver takes the least as the watermark.
+//  2. Each worker stores its entries up to the watermark, in rows of its own.
+//  3. The receiver stores the head, which names those partitions. That commits the segment.
+//  4. The workers apply their entries. If any cannot, the receiver's successor reads their rows, and applies them.
+//
+// Workers are only for a stream that flows. Whenever one finds anything else, or fails, the receiver goes back to pulling
+// the span itself, from the last segment on, just as its successor would. See journal/3452.
+
+const (
+	// A span has a partition for each defaultPartitionRanges of its home's ranges, or for each partitionRate bytes of
+	// entries a second if that makes more. Below divideFromRate it is divided only if one receiver cannot keep up.
+	defaultPartitionRanges = 512
+	partitionRate          = 8 << 20
+	divideFromRate         = 4 * partitionRate
+	maxPartitions          = 32
+
+	// A span is not divided again until divideAfter has passed, and keeps its partitions for idleAfter once it needs none.
+	divideAfter = 3 * time.Second
+	idleAfter   = time.Minute
+
+	// restingPoll is how often the workers of a stream at rest are asked for news.
+	restingPoll = 100 * time.Millisecond
+)
+
+// A partition is the receiver's end of a worker.
+type partition struct {
+	storedPartition
+
+	all      feed // It has what the worker's feeds have in common.
+	ranges   int
+	buffered int
+	clock    clockLog
+}
+
+// A storedPartition is what a head says of a partition that holds some of its segment.
+type storedPartition struct {
+	Slot   int             `json:"slot"`   // From 1 on. It names the partition's rows.
+	Worker uint64          `json:"worker"` // Random.
+	Bounds keyspace.Bounds `json:"bounds"`
+	Epoch  fleet.Epoch     `json:"epoch"`
+}
+
+// A clockLog turns a moment of this process into one that is no later, on the clock of another. It goes only by the order
+// of their messages, so it holds even if a clock drifts or stands still. Each sample has the other's time as askedAt.
+type clockLog struct{ samples feed }
+
+func (c *clockLog) hear(theirs, now time.Duration) {
+	c.samples.note(sample{askedAt: theirs, last: kv.Timestamp(now + 1)})
+}
+
+func (c *clockLog) translate(own moment) moment {
+	if own.known {
+		c.samples.confirm(kv.Timestamp(own.at))
+	}
+	return c.samples.fresh
+}
+
+// reviewPartitions runs between two segments.
+func (r *receiver) reviewPartitions(t *actor.Task) {
+	for _, m := range r.members {
+		wanted, present := r.partitionsFor(m, t.Now()), len(m.partitions)
+		if wanted > 0 {
+			m.busyAt = t.Now()
+		}
+		mayDivide := t.Now()-m.dividedAt >= divideAfter && r.advancing(t)
+		switch {
+		case present > 0 && (r.mustUnite(m, t.Now()) || t.Now()-m.busyAt > idleAfter):
+			r.unite(t, m)
+		case wanted > 0 && wanted >= 2*m.wantedPartitions && mayDivide:
+			r.divideMember(t, m, wanted)
+		}
+	}
+}
+
+func (r *receiver) partitionsFor(m *member, now time.Duration) int {
+	rate := m.writeRate(now)
+	if rate >= partitionRate && r.pace.burden.saturated { // It receives only what it can store, and the home may write far more.
+		rate = max(rate, divideFromRate)
+	}
+	if rate < divideFromRate && len(m.partitions) == 0 {
+		rate = 0
+	}
+	if r.mustUnite(m, now) || !m.Standby || !m.applied.ready(r.applied.Watermark) || r.linkIsSlow(now) {
+		return 0
+	}
+	return min(max(m.ranges()/r.receiverSet.config.PartitionRanges, rate/partitionRate), r.receiverSet.nodes(now), maxPartitions)
+}
+
+// linkIsSlow reports whether the link is narrow or long. New workers would take long to open their windows there.
+func (r *receiver) linkIsSlow(now time.Duration) bool {
+	return r.pace.path.Estimate() != 0 || r.pace.latelySlow(now) && r.pace.window(now) < partitionRate/8
+}
+
+func (r *receiver) mustUnite(m *member, now time.Duration) bool {
+	return m.partitionFailed || r.broken || m.Lost || m.Frozen || now < m.unwatchedTo
+}
+
+func (r *receiver) mustUniteAny(now time.Duration) bool {
+	return slices.ContainsFunc(r.members, func(m *member) bool { return len(m.partitions) > 0 && r.mustUnite(m, now) })
+}
+
+// unite has the receiver pull a member's span itself again.
+func (r *receiver) unite(t *actor.Task, m *member) {
+	r.log.Info("the receiver takes a span back from its workers", "span", m.Span)
+	r.stopMember(m)
+	r.startMember(t, m)
+}
+
+// divideMember starts workers for a member. If any does not start, the member goes on as it was.
+func (r *receiver) divideMember(t *actor.Task, m *member, wanted int) {
+	m.dividedAt = t.Now()
+	pieces := t.Pieces(r.receiverSet.config.Cell, m.Bounds)
+	count := min(wanted, len(pieces))
+	gainsNothing := count == 1 && m.ranges() < r.receiverSet.config.PartitionRanges
+	if gainsNothing || count <= len(m.partitions) || !r.hasOwnRanges(t, m) {
+		return
+	}
+	var partitions []*partition
+	for i, slot := range r.freeSlots(count) {
+		bounds := pieces[i*len(pieces)/count]
+		bounds.Last = pieces[(i+1)*len(pieces)/count-1].Last
+		partitions = append(partitions, &partition{
+			storedPartition: storedPartition{Slot: slot, Worker: r.receiverSet.config.Rand.Uint64(), Bounds: bounds, Epoch: m.Epoch},
+			ranges:          1, all: feed{closed: m.Through},
+		})
+	}
+	err := tryEach(t, partitions, func(t *actor.Task, p *partition) error {
+		start := r.assignment(m, p)
+		start.Received = m.written.Within(t.Now(), flightTime) / count
+		_, err := r.call(t, p, workerRequest{Start: start}, time.Second)
+		return err
+	})
+	// The workers have claimed their rows. A receiver that has been replaced must not have them store anything there.
+	if len(partitions) < count || err != nil || r.record.Confirm(t) != nil {
+		r.stopWorkers(partitions)
+		return
+	}
+	r.log.Info("the receiver divides a span among workers", "span", m.Span, "workers", count)
+	r.stopMember(m)
+	m.partitions, m.wantedPartitions, m.admitted = partitions, wanted, t.Now()
+	m.task = t.Go(func(t *actor.Task) {
+		actor.Each(t, partitions, func(t *actor.Task, p *partition) { r.keepPolling(t, m, p) })
+	})
+}
+
+// hasOwnRanges reports whether no range of a member's copy reaches beyond it. One may for long after the span has split,
+// and it would refuse a worker's shipments.
+func (r *receiver) hasOwnRanges(t *actor.Task, m *member) bool {
+	for _, edge := range []keyspace.Position{m.Bounds.First, m.Bounds.Last} {
+		answer, ok := r.auditPiece(t, m.applied, at(m.Bounds.Table, edge))
+		if !ok || answer.Bounds.First < m.Bounds.First || answer.Bounds.Last > m.Bounds.Last {
+			return false
+		}
+	}
+	return true
+}
+
+// freeSlots returns up to count slots that no partition has, nor had in the last segment. The head must count a slot
+// first, or a crash could leave rows that nobody deletes.
+func (r *receiver) freeSlots(count int) (free []int) {
+	for slot := 1; slot <= r.applied.PartitionSlots && len(free) < count; slot++ {
+		named := slices.ContainsFunc(r.applied.Partitions, func(p storedPartition) bool { return p.Slot == slot })
+		if !named && !slices.ContainsFunc(r.members, func(m *member) bool {
+			return slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.Slot == slot })
+		}) {
+			free = append(free, slot)
+		}
+	}
+	return free
+}
+
+func (r *receiver) assignment(m *member, p *partition) *assignment {
+	return &assignment{
+		storedPartition: p.storedPartition, Stream: r.id, Home: r.home, Member: m.progress,
+		Serial: r.applied.Serial, Number: r.applied.Number, Watermark: r.applied.Watermark,
+		Landmarks:   r.landmarks.byRange.within(p.Epoch, p.Bounds).encode(),
+		Receipts:    r.receipts.within(p.Epoch, p.Bounds).encode(),
+		FirstWrites: receipts(r.firstWrites.latest).encode(), ForgottenWrite: r.firstWrites.forgotten,
+	}
+}
+
+func (r *receiver) call(t *actor.Task, p *partition, req workerRequest, timeout time.Duration) (workerNews, error) {
+	req.Worker, req.Now = p.Worker, t.Now()
+	at := actor.Address{Cell: r.receiverSet.config.Cell, Table: p.Bounds.Table, Position: p.Bounds.First}
+	return actor.Call[workerNews](t, at, methodWork, req, timeout)
+}
+
+// stopWorkers only saves the workers some time, since they stop when they are no longer polled.
+func (r *receiver) stopWorkers(partitions []*partition) {
+	for _, p := range partitions {
+		r.receiverSet.task.Go(func(t *actor.Task) { r.call(t, p, workerRequest{Stop: true}, time.Second) })
+	}
+}
+
+// tryEach is actor.Each, and returns the first error.
+func tryEach[T any](t *actor.Task, items []T, f func(*actor.Task, T) error) (first error) {
+	actor.Each(t, items, func(t *actor.Task, item T) {
+		err := f(t, item)
+		first = cmp.Or(first, err)
+	})
+	return first
+}
+
+func (r *receiver) keepPolling(t *actor.Task, m *member, p *partition) {
+	for {
+		busy, fresh := r.busy(t.Now()), p.clock.translate(r.fresh)
+		terms := &workerTerms{Busy: busy, AtLeast: max(r.need, r.highest), Fresh: fresh.encode()}
+		news, err := r.call(t, p, workerRequest{Terms: terms}, actor.Timeout)
+		if err != nil {
+			m.partitionFailed = true
+			return
+		}
+		r.hearWorker(t, m, p, &news)
+		if t.Sleep(r.receiverSet.config.Interval / 3); !busy {
+			t.Until(restingPoll, func() bool { return r.busy(t.Now()) })
+		}
+	}
+}
+
+func (r *receiver) hearWorker(t *actor.Task, m *member, p *partition, news *workerNews) {
+	for _, found := range news.Losses {
+		r.noteLoss(found)
+	}
+	if news.Broken {
+		r.lose(m)
+	}
+	m.partitionFailed = m.partitionFailed || news.Unfit
+	p.clock.hear(news.Now, t.Now())
+	if news.Written > 0 {
+		m.written.Add(t.Now(), news.Written)
+		r.pace.inherit(news.Written, t.Now()) // It may have to take the span back at any moment.
+		r.rouse(t)
+	}
+	r.received, p.buffered = r.received+news.Received, news.Buffered
+	if !r.knows(news.EpochSum) {
+		return // Its entries may have come after some to a member that is not known here yet.
+	}
+	p.ranges, p.all.closed = max(p.ranges, news.Ranges), max(p.all.closed, news.Closed)
+	r.need, r.highest = max(r.need, news.Need), max(r.highest, news.Highest)
+	if news.Fresh != nil && (!p.all.fresh.known || *news.Fresh > p.all.fresh.at) {
+		p.all.fresh = moment{at: *news.Fresh, known: true}
+		r.refresh()
+	}
+}
+
+// preparePartitions has the workers store their part of the segment that has just been cut.
+func (r *receiver) preparePartitions(t *actor.Task, next *head) error {
+	next.Partitions = nil
+	lastNumber, complete, slots := next.Number, next.Complete, 0
+	for _, m := range r.members {
+		slots += len(m.partitions) + r.partitionsFor(m, t.Now())
+		next.PartitionSlots = max(next.PartitionSlots, slots)
+		err := tryEach(t, m.partitions, func(t *actor.Task, p *partition) error {
+			news, err := r.call(t, p, workerRequest{Prepare: &preparation{Segment: next.Segment, Through: m.Through, Number: lastNumber}}, workerTimeout)
+			if err != nil {
+				return err
+			}
+			r.hearWorker(t, m, p, &news)
+			if news.Number > lastNumber { // The partitions share no range, so they can give out the same numbers.
+				next.Number, next.Partitions = max(next.Number, news.Number), append(next.Partitions, p.storedPartition)
+			}
+			complete = min(complete, news.Complete)
+			m.addBoundaryEntries(news.BoundaryEntries...)
+			return cmp.Or(r.landmarks.byRange.addEncoded(news.Landmarks), r.firstWrites.addEncoded(news.FirstWrites, news.ForgottenWrite))
+		})
+		if err != nil {
+			return fmt.Errorf("a worker did not store its part of a segment: %w", err)
+		}
+	}
+	next.Complete = max(r.applied.Complete, complete)
+	return nil
+}
+
+// applyPartitions returns once the workers have applied the stored segment.
+func (r *receiver) applyPartitions(t *actor.Task, stored *head) error {
+	for _, m := range r.members {
+		err := tryEach(t, m.partitions, func(t *actor.Task, p *partition) error {
+			commit := &commitment{Serial: stored.Serial, Watermark: stored.Watermark, Complete: stored.Complete}
+			news, err := r.call(t, p, workerRequest{Commit: commit}, workerTimeout)
+			if err != nil {
+				return err
+			}
+			r.hearWorker(t, m, p, &news)
+			return r.receipts.addEncoded(news.Receipts)
+		})
+		if err != nil {
+			return fmt.Errorf("a worker did not apply its part of a segment: %w", err)
+		}
+	}
+	return nil
+}
+
+// recoverPartitions applies what a predecessor's workers had stored of the last segment.
+func (r *receiver) recoverPartitions(t *actor.Task) error {
+	inMemory := max(1, r.receiverSet.memoryPart()/(2*greatestSegmentLimit))
+	for some := range slices.Chunk(r.record.Value.Partitions, min(inMemory, r.pace.burden.partsAtOnce())) {
+		if err := tryEach(t, some, r.recoverPartition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *receiver) recoverPartition(t *actor.Task, p storedPartition) error {
+	rows, err := r.receiverSet.claim(t, partitionTag(r.id, p.Slot))
+	if err != nil {
+		return err
+	}
+	stored, wanted := rows.record.Value.Segment, r.record.Value.Segment
+	if stored < wanted || stored > wanted+1 || rows.record.Value.Worker != p.Worker {
+		// Its rows or the head have gone back, and nothing tells whether the copy has that segment.
+		r.noteLoss(loss{Bounds: p.Bounds, Epoch: p.Epoch, Kind: copyHasGap})
+		return nil
+	}
+	// If the segment has been written over, even in part, only these receipts show whether a range has lost it.
+	if err := r.receipts.addEncoded(rows.record.Value.Receipts); err != nil {
+		return err
+	}
+	if stored == wanted {
+		shipments, err := rows.load(t, r.pace.burden.partsAtOnce())
+		if err != nil {
+			return err
+		}
+		r.apply(t, shipments)
+	}
+	return nil
+}

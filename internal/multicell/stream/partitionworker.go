@@ -1,0 +1,252 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/stats"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A worker serves one partition; see partition.go. It is a receiver whose only member is that part of a span, so it pulls,
+// checks and applies as any receiver does. But it cuts no segment of its own, and answers nobody but its coordinator.
+type worker struct {
+	*receiver
+	id     uint64
+	member *member
+	span   keyspace.Bounds // The whole of it, at the home.
+	task   *actor.Task
+
+	polledAt    time.Duration
+	clock       clockLog
+	streamFresh moment         // The coordinator's fresh.
+	epochSum    fleet.EpochSum // The highest in any answer. Only the coordinator can tell if that is known.
+	unfit       bool
+	skipped     bool // It has left out shipments, because its node's map no longer has the copy.
+
+	prepared        []shipment
+	preparedAt      time.Duration
+	toldFirstWrites []byte
+	lastReceipts    []byte // Those that the last commitment changed.
+}
+
+const (
+	// A worker stops if it has not been polled for workerLease.
+	workerLease = 2 * actor.Timeout
+
+	// workerTimeout is how long a worker may take over its part of a segment.
+	workerTimeout = 4 * actor.Timeout
+)
+
+// A workerRequest has one of its last five fields.
+type workerRequest struct {
+	Worker uint64        `json:"worker"` // Random.
+	Now    time.Duration `json:"now_ns"`
+
+	Start   *assignment  `json:"start,omitempty"`
+	Terms   *workerTerms `json:"terms,omitempty"`
+	Prepare *preparation `json:"prepare,omitempty"`
+	Commit  *commitment  `json:"commit,omitempty"`
+	Stop    bool         `json:"stop,omitempty"`
+}
+
+// An assignment is what a worker needs of the stream's head.
+type assignment struct {
+	storedPartition
+	Stream    fleet.StreamID `json:"stream"`
+	Home      string         `json:"home"`
+	Member    progress       `json:"member"`
+	Serial    uint64         `json:"serial"`
+	Number    uint64         `json:"number"`
+	Watermark kv.Timestamp   `json:"watermark"`
+	Received  int            `json:"received"` // See pace.inherit.
+
+	Landmarks      []byte     `json:"landmarks,omitempty"`
+	Receipts       []byte     `json:"receipts,omitempty"`
+	FirstWrites    []byte     `json:"first_writes,omitempty"`
+	ForgottenWrite kv.Version `json:"forgotten_write,omitempty"`
+}
+
+type workerTerms struct {
+	Busy    bool           `json:"busy,omitempty"`
+	AtLeast kv.Timestamp   `json:"at_least"`
+	Fresh   *time.Duration `json:"fresh_ns,omitempty"` // On the worker's clock.
+}
+
+type preparation struct {
+	Segment uint64       `json:"segment"`
+	Through kv.Timestamp `json:"through"`
+	Number  uint64       `json:"number"` // The last that has been given out.
+}
+
+type commitment struct {
+	Serial    uint64       `json:"serial"`
+	Watermark kv.Timestamp `json:"watermark"`
+	Complete  kv.Timestamp `json:"complete"`
+}
+
+// workerNews answer every workerRequest.
+type workerNews struct {
+	Now      time.Duration  `json:"now_ns"`
+	Fresh    *time.Duration `json:"fresh_ns,omitempty"` // On the coordinator's clock.
+	Closed   kv.Timestamp   `json:"closed"`             // What it has received up to here makes one segment at most.
+	Need     kv.Timestamp   `json:"need"`
+	Highest  kv.Timestamp   `json:"highest"`
+	EpochSum fleet.EpochSum `json:"epoch_sum"`
+	Buffered int            `json:"buffered,omitempty"`
+	Ranges   int            `json:"ranges"`
+
+	// These count the bytes since the last poll, before and after they were inflated.
+	Received uint64 `json:"received,omitempty"`
+	Written  int    `json:"written,omitempty"`
+
+	Losses []loss `json:"losses,omitempty"`
+	Broken bool   `json:"broken,omitempty"`
+	Unfit  bool   `json:"unfit,omitempty"` // The partition needs what only a receiver does.
+
+	// These answer a preparation.
+	Number          uint64                `json:"number,omitempty"`
+	Complete        kv.Timestamp          `json:"complete,omitempty"`
+	BoundaryEntries []fleet.BoundaryEntry `json:"boundary_entries,omitempty"`
+	Landmarks       []byte                `json:"landmarks,omitempty"` // Those that have changed.
+	FirstWrites     []byte                `json:"first_writes,omitempty"`
+	ForgottenWrite  kv.Version            `json:"forgotten_write,omitempty"`
+
+	Receipts []byte `json:"receipts,omitempty"` // Those that a commitment has changed.
+}
+
+func (m moment) encode() *time.Duration {
+	if !m.known {
+		return nil
+	}
+	return &m.at
+}
+
+var errNoWorker = adminapi.Errorf(adminapi.Refused, "no_worker", "this node does not have that partition's worker")
+
+func (d *ReceiverSet) serveWorker(t *actor.Task, req workerRequest) (news workerNews, err error) {
+	if req.Start != nil {
+		return news, d.startWorker(t, req.Worker, req.Start)
+	}
+	w := d.workers[req.Worker]
+	if w == nil {
+		return news, errNoWorker
+	}
+	w.clock.hear(req.Now, t.Now())
+	err = errNoWorker
+	t.Until(actor.Forever, w.task.Go(func(t *actor.Task) { err = w.serve(t, &req, &news) }).Ended)
+	w.describe(t, &news)
+	return news, err
+}
+
+func (d *ReceiverSet) startWorker(t *actor.Task, id uint64, a *assignment) error {
+	rows, err := d.claim(t, partitionTag(a.Stream, a.Slot))
+	if err != nil {
+		return err
+	}
+	r := d.newReceiver(a.Stream, rows)
+	r.record.Value.Serial, r.record.Value.Number = a.Serial, a.Number
+	r.home, r.opened, r.applied.Watermark = a.Home, true, a.Watermark
+	r.pace.limit = maxLimit
+	r.pace.inherit(a.Received, t.Now())
+	if err := cmp.Or(r.landmarks.byRange.load(a.Landmarks, nil), r.receipts.load(a.Receipts, nil), r.firstWrites.addEncoded(a.FirstWrites, a.ForgottenWrite)); err != nil {
+		return err
+	}
+	// A range that reached into another partition would be sent the same numbers twice. It must refuse them.
+	r.loadLayout(t, a.Bounds)
+
+	w := &worker{receiver: r, id: id, span: a.Member.homeBounds(), polledAt: t.Now()}
+	r.worker, d.workers[id] = w, w
+	w.task = d.task.Go(func(t *actor.Task) {
+		defer delete(d.workers, id)
+		for t.Now()-w.polledAt < workerLease {
+			t.Sleep(workerLease - (t.Now() - w.polledAt))
+		}
+	})
+	a.Member.Bounds = a.Bounds
+	w.member = r.admit(w.task, a.Member)
+	r.members = []*member{w.member}
+	r.rouse(t)
+	w.task.Go(r.keepPulling)
+	return nil
+}
+
+func (w *worker) serve(t *actor.Task, req *workerRequest, news *workerNews) error {
+	switch {
+	case req.Stop:
+		w.task.Stop()
+	case req.Prepare != nil:
+		return w.prepare(t, req.Prepare, news)
+	case req.Commit != nil:
+		return w.commit(t, req.Commit, news)
+	case req.Terms != nil:
+		w.polledAt, w.highest = t.Now(), max(w.highest, req.Terms.AtLeast)
+		if req.Terms.Busy {
+			w.busyTo = max(w.busyTo, t.Now()+2*restingPoll)
+		}
+		if fresh := req.Terms.Fresh; fresh != nil {
+			w.streamFresh = moment{at: *fresh, known: true}
+		}
+		news.Received, news.Written = w.received, w.member.written.Within(t.Now(), actor.Forever)
+		w.received, w.member.written = 0, stats.RecentBytes{}
+	}
+	return nil
+}
+
+func (w *worker) describe(t *actor.Task, news *workerNews) {
+	news.Now, news.Fresh = t.Now(), w.clock.translate(w.fresh).encode()
+	news.Need, news.Highest, news.EpochSum, news.Ranges = w.need, w.highest, w.epochSum, w.member.ranges()
+	if closed, ok := w.closed(); ok {
+		news.Closed = fit(w.members, closed, w.segmentLimit())
+	}
+	// A narrow link needs one window for the whole stream, which goes to the range that is furthest behind.
+	narrow := w.linkIsSlow(t.Now()) && slices.ContainsFunc(w.member.feeds, func(f *feed) bool { return f.took > maxStrideTrip })
+	w.unfit = w.unfit || w.homeWaits || w.mustSpill() || narrow
+	news.Buffered = w.buffered()
+	news.Losses, news.Broken, news.Unfit = w.losses, w.broken, w.unfit
+}
+
+func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error {
+	m := w.member
+	w.prepared, w.preparedAt = m.take(p.Through), t.Now()
+	m.noteBoundaryEntries()
+	news.Number, news.Complete = number(w.prepared, p.Number), complete(w.members, p.Through)
+	news.BoundaryEntries = slices.Clone(m.BoundaryEntries)
+	news.Landmarks = w.landmarks.byRange.takeChanges()
+	news.FirstWrites, news.ForgottenWrite = receipts(w.firstWrites.latest).encode(), w.firstWrites.forgotten
+	if slices.Equal(news.FirstWrites, w.toldFirstWrites) {
+		news.FirstWrites = nil
+	} else {
+		w.toldFirstWrites = news.FirstWrites
+	}
+	if len(w.prepared) == 0 {
+		return nil
+	}
+	segment := encodeSegment(w.prepared)
+	if last := w.record.Value; w.storesInSteps(segment) {
+		last.Receipts = w.lastReceipts
+		if err := w.storeHeadAgain(t, last); err != nil {
+			return err
+		}
+	}
+	return w.rows.store(t, &head{Worker: w.id, Segment: p.Segment, Number: news.Number, Receipts: w.lastReceipts}, segment, w.pace.burden.partsAtOnce())
+}
+
+func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
+	w.record.Value.Serial, w.record.Value.Complete = c.Serial, c.Complete
+	if w.apply(t, w.prepared); w.skipped {
+		// The coordinator's map may be older, and it would then state a lag for the copy as if it had the segment.
+		return adminapi.Errorf(adminapi.Refused, "copy_given_up", "the fleet's map no longer has the partition's copy")
+	}
+	w.noteSegment(w.prepared, w.preparedAt, t.Now())
+	w.prepared = nil
+	w.settle(head{Watermark: c.Watermark, Members: []progress{w.member.progress}}, t.Now())
+	w.lastReceipts = w.receipts.takeChanges()
+	news.Receipts = w.lastReceipts
+	return nil
+}

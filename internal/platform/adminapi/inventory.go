@@ -1,0 +1,84 @@
+package adminapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// MethodCreateInventory makes an inventory's tables.
+var MethodCreateInventory = Declare[InventorySpec, None]("create-inventory", NeedAdmin).Logged("inventory create")
+
+// An InventorySpec describes an inventory. In a request, zero fields take their defaults.
+type InventorySpec struct {
+	Name      string `json:"name"`
+	Shards    int    `json:"shards"`  // In each cell.
+	Keep      Millis `json:"keep_ms"` // A finished cart stays in its shard for this long.
+	Replicas  int    `json:"replicas"`
+	NoStandby bool   `json:"no_standby"`
+	Feed      Millis `json:"feed_ms,omitempty"` // How long it keeps the changes to its carts. Zero for no feed.
+
+	RestoredCells inventory.CellList `json:"restored_cells,omitempty"` // Only a restore sets it. See fleet.Table.
+}
+
+const (
+	// A grant waits for its standby, so beyond this lag it is better refused at once.
+	itemsLagLimit = 2 * time.Second
+
+	// Any limit makes the archive refuse carts while it lacks a standby that it could have. They then stay in their shards.
+	archiveLagLimit = 30 * time.Second
+)
+
+// WithDefaults fills in the zero fields.
+func (s InventorySpec) WithDefaults() InventorySpec {
+	s.Shards = cmp.Or(s.Shards, 1)
+	s.Keep = cmp.Or(s.Keep, MillisOf(inventory.DefaultKeep))
+	s.Replicas = cmp.Or(s.Replicas, 3)
+	return s
+}
+
+// Tables checks the spec, and returns the inventory's tables in the order in which to create them. The inventory exists
+// once the last of them does.
+func (s InventorySpec) Tables() ([]TableSpec, error) {
+	switch s = s.WithDefaults(); {
+	case !tableName.MatchString(s.Name):
+		return nil, errBadName("an inventory's", s.Name)
+	case s.Shards < 1 || s.Shards > inventory.MaxShardsPerCell:
+		return nil, Errorf(Invalid, "bad_request", "an inventory has 1 to %d shards in each cell, not %d", inventory.MaxShardsPerCell, s.Shards)
+	case s.Keep < MillisOf(time.Second) || s.Keep > MillisOf(kv.MaxTTL):
+		return nil, Errorf(Invalid, "bad_request", "a shard keeps finished carts for 1s to 100 years, not %d ms", s.Keep)
+	}
+	table := func(part inventory.Table, lagLimit time.Duration) TableSpec {
+		if s.NoStandby {
+			lagLimit = 0
+		}
+		return TableSpec{Name: part.Name(s.Name), Replicas: s.Replicas, NoStandby: s.NoStandby, LagLimit: MillisOf(lagLimit)}
+	}
+	carts := table(inventory.Carts, 0)
+	carts.Shards, carts.Keep, carts.RestoredCells = s.Shards, s.Keep, s.RestoredCells
+	carts.Feed = s.Feed
+	return []TableSpec{table(inventory.Items, itemsLagLimit), table(inventory.Archive, archiveLagLimit), carts}, cmp.Or(checkReplicas(s.Replicas), checkFeed(s.Feed))
+}
+
+// InventoriesOf returns the inventories that some tables make up.
+func InventoriesOf(tables []TableSpec) (specs []InventorySpec) {
+	for _, t := range tables {
+		if name, part, _ := inventory.SplitTableName(t.Name); part == inventory.Carts {
+			specs = append(specs, InventorySpec{Name: name, Shards: t.Shards, Keep: t.Keep, Replicas: t.Replicas, NoStandby: t.NoStandby, Feed: t.Feed})
+		}
+	}
+	return specs
+}
+
+// CreateInventory returns once the inventory serves. It succeeds if the same inventory exists.
+func (c Client) CreateInventory(ctx context.Context, spec InventorySpec) error {
+	return MethodCreateInventory.Do(ctx, c, spec)
+}
+
+// ErrExists refuses the spec because another inventory has its name.
+func (s InventorySpec) ErrExists() error {
+	return Errorf(Refused, "inventory_exists", "inventory %s exists already, with other settings; see `cellstone inventory list`", s.Name)
+}

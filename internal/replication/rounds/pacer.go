@@ -1,0 +1,135 @@
+// Package rounds decides when a node takes its clients' requests, and so how often it starts a round of replication.
+//
+// A round costs as much processor time as a hundred requests. A node that starts one whenever a request arrives
+// therefore fills its cores at any load. So a busy node takes requests only once a tick.
+//
+// That helps only if more requests arrive during the wait. Callers that each wait for their last answer send nothing
+// more, and a tick would only slow them. The rate cannot tell the two kinds of load apart, so the Pacer tests a tick now
+// and then: it counts the requests that arrive in the last quarter. If there are too few, requests go at once again.
+//
+// The package reads no clock and does no I/O. See journal/3300-paced-rounds.md.
+package rounds
+
+import (
+	"math"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+const (
+	// A tick is MaxTick, less as many steps as needed. It ends at a multiple of its length in cell time. So the rounds of
+	// leaders with like loads coincide, and one sync of a follower's log covers them all.
+	MaxTick  = 10 * time.Millisecond
+	tickStep = 2 * time.Millisecond
+
+	// The tick, the quickest round, and requestDelay for each request that the tick gathers must fit in latencyBudget,
+	// which leaves room for a p99 of 20 ms. Every request waits while its whole batch is decoded, evaluated and answered.
+	latencyBudget = 12 * time.Millisecond
+	requestDelay  = 10 * time.Microsecond
+
+	// Below minRate requests a second, a tick would gather too few to be worth their delay.
+	minRate = 1000
+
+	rateMemory = 4 * MaxTick
+
+	// Tests become rarer while they agree: up to maxUntested ticks apart while they pass, and up to maxRetest apart
+	// while they fail. Callers that gain nothing from waiting thus lose 0.4% of their time.
+	maxUntested = 32
+	maxRetest   = 2 * time.Second
+)
+
+// Load is what a Pacer needs of an admission.Gate.
+type Load interface {
+	// Crowded reports whether clients are being refused or kept waiting, here or at a follower.
+	Crowded() bool
+
+	// QuickestRound follows the disks and the network. The usual round would also grow when cores are short, and
+	// shorter ticks would make that worse.
+	QuickestRound() time.Duration
+}
+
+// A Pacer is not safe for concurrent use. Its times are monotonic.
+type Pacer struct {
+	load Load
+
+	rate   float64 // Requests a second, as of tookAt.
+	tookAt time.Duration
+	tick   time.Duration // Zero while requests go at once.
+	due    time.Duration
+
+	test     testStage
+	early    int           // How many requests were waiting before the last quarter of the tested tick.
+	trust    int           // How many ticks the last test allowed before the next.
+	untested int           // How many of those are left.
+	retest   time.Duration // The wait after the last test that failed.
+	retestAt time.Duration
+}
+
+type testStage uint8
+
+const (
+	notTesting testStage = iota
+	beforeLastQuarter
+	inLastQuarter
+)
+
+// NewPacer returns the Pacer of an idle node.
+func NewPacer(load Load) *Pacer { return &Pacer{load: load} }
+
+// Next returns when Due must next be called. If that is past, it must be called as soon as a request arrives.
+func (p *Pacer) Next() time.Duration {
+	if p.test == beforeLastQuarter {
+		return p.due - p.tick/4
+	}
+	return p.due
+}
+
+// Due reports whether the node should take the requests that are waiting. If it does, it must call Took.
+func (p *Pacer) Due(now time.Duration, waiting int) bool {
+	if p.test == beforeLastQuarter && now >= p.Next() {
+		p.test, p.early = inLastQuarter, waiting
+		p.due = now + p.tick/4
+	}
+	return now >= p.due
+}
+
+// Took says how many requests the node has taken. It may take them before they are due, if it has no room for more.
+func (p *Pacer) Took(now time.Duration, cellTime kv.Timestamp, taken int) {
+	p.rate = p.rate*math.Exp(-float64(now-p.tookAt)/float64(rateMemory)) + float64(taken)/rateMemory.Seconds()
+	if p.test != notTesting {
+		p.judge(now, now < p.due || taken-p.early >= max(2, taken/16))
+	}
+	p.tookAt, p.due, p.tick, p.test = now, now, 0, notTesting
+
+	crowded := taken > 0 && p.load.Crowded() // The node or its followers need the time, whoever the callers are.
+	if !crowded && (taken < 2 || p.rate < minRate || now < p.retestAt) {
+		return
+	}
+	p.tick = p.longestTick()
+	p.due = now + p.tick
+	if crowded || p.trust > 0 { // A first test needs a whole tick.
+		p.due -= time.Duration(uint64(cellTime)%uint64(p.tick.Microseconds())) * time.Microsecond
+	}
+	if p.untested > 0 {
+		p.untested--
+	} else if !crowded {
+		p.test = beforeLastQuarter
+	}
+}
+
+func (p *Pacer) longestTick() time.Duration {
+	fits := time.Duration(float64(latencyBudget-p.load.QuickestRound()) / (1 + p.rate*requestDelay.Seconds()))
+	return min(max(fits.Truncate(tickStep), tickStep), MaxTick)
+}
+
+// judge takes the result of a test. After many that passed, one that fails may be chance, and is only repeated.
+func (p *Pacer) judge(now time.Duration, passed bool) {
+	if passed {
+		p.trust = min(2*p.trust+1, maxUntested)
+		p.untested, p.retest = p.trust, p.retest/4
+	} else if p.trust /= 8; p.trust == 0 {
+		p.retest = min(2*p.retest+MaxTick, maxRetest)
+		p.retestAt = now + p.retest
+	}
+}

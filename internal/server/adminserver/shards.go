@@ -1,0 +1,82 @@
+package adminserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// askShards calls a method of the keepers of some shards. It does not ask about a shard that is known to be open. One that
+// does not answer has the state ShardUnknown, and gives the error.
+func (d *Server) askShards(ctx context.Context, timeout time.Duration, method string, shards []fleet.PlacedShard) ([]adminapi.ShardStatus, []error) {
+	statuses, errs := make([]adminapi.ShardStatus, len(shards)), make([]error, len(shards))
+	var asking sync.WaitGroup
+	for i, s := range shards {
+		statuses[i] = adminapi.NewShardStatus(s)
+		if openIn, _ := d.openShards.Load(s.Name()); s.Span.LossEpoch == 0 || openIn == s.Span.LossEpoch {
+			statuses[i].State = adminapi.ShardOpen
+			continue
+		}
+		asking.Go(func() {
+			status, err := callAt[adminapi.ShardStatus](ctx, d, timeout, shardkeeper.Address(s), method, shardkeeper.RequestFor(s))
+			if errs[i] = err; err == nil {
+				statuses[i] = status
+			}
+			if status.State == adminapi.ShardOpen {
+				d.openShards.Store(s.Name(), s.Span.LossEpoch)
+			}
+		})
+	}
+	asking.Wait()
+	return statuses, errs
+}
+
+// closedShards returns the shards that are not known to be open.
+func (d *Server) closedShards(ctx context.Context, m *fleet.Map) []adminapi.ShardStatus {
+	statuses, _ := d.askShards(ctx, statusPatience, shardkeeper.MethodStatus, m.Shards())
+	return slices.DeleteFunc(statuses, func(s adminapi.ShardStatus) bool { return s.State == adminapi.ShardOpen })
+}
+
+func shardProblems(closed []adminapi.ShardStatus) (problems []adminapi.Problem) {
+	for _, s := range closed {
+		problems = append(problems, adminapi.Problem{Code: adminapi.CodeShardClosed, Message: fmt.Sprint(s)})
+	}
+	return problems
+}
+
+// reopen serves adminapi.MethodReopen.
+func (d *Server) reopen(ctx context.Context, req adminapi.ReopenRequest) ([]adminapi.ShardStatus, error) {
+	if err := d.refresh(ctx, actor.Timeout); err != nil {
+		return nil, err
+	}
+	m := d.knownMap()
+	if _, exists := m.InventoryLayout(req.Inventory); !exists {
+		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_inventory", "there is no inventory %q", req.Inventory).Advise("See `cellstone inventory list`.")
+	}
+	if _, exists := m.Cell(req.Cell); !exists {
+		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_cell", "the fleet has no cell named %q", req.Cell)
+	}
+	shards := slices.DeleteFunc(m.Shards(), func(s fleet.PlacedShard) bool { return s.Inventory != req.Inventory || s.Cell != req.Cell })
+	method, timeout := shardkeeper.MethodStatus, actor.Timeout
+	if req.AcceptLoss {
+		method, timeout = shardkeeper.MethodAcceptLoss, shardkeeper.AcceptLossTimeout
+	}
+	statuses, errs := d.askShards(ctx, timeout, method, shards)
+	failure, failed := errors.AsType[*adminapi.Error](errors.Join(errs...))
+	if !failed {
+		return statuses, nil
+	}
+	if failure.Kind = adminapi.Refused; req.AcceptLoss {
+		failure.Kind = adminapi.Unknown // Another of the shards may have opened.
+	}
+	failure.Code = adminapi.CodeNotReady
+	return nil, failure
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/cellstone/cellstone/api/cellstone/v1"
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/stats"
+	"github.com/cellstone/cellstone/internal/server/forwarded"
+)
+
+const (
+	maxFeedWait = 30 * time.Second
+
+	// A call that has changes waits this long for the rest of the table. With less, a distant cell would never get its turn.
+	feedPatience = 500 * time.Millisecond
+
+	// A response ends at this size, which leaves room for one more batch within gRPC's usual limit of 4 MiB.
+	feedResponseSize = 1 << 20
+)
+
+type feedService struct {
+	client  *client.Client
+	traffic *stats.Meter
+}
+
+func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.ChangesResponse, error) {
+	t := new(translator)
+	wait := t.duration("wait", req.Wait)
+	switch {
+	case t.err != nil:
+		return nil, t.err
+	case wait < 0 || wait > maxFeedWait:
+		return nil, invalid("the wait is between 0 and " + maxFeedWait.String())
+	case req.Table != "" && req.Inventory != "":
+		return nil, invalid("set table or inventory, not both")
+	}
+	memoryOf(ctx).settle(proto.Size(req), 1)
+	open := s.client.Table(cmp.Or(req.Table, defaultTable)).Changes
+	if req.Inventory != "" {
+		open = s.client.Inventory(req.Inventory).Changes
+	}
+	var resp *pb.ChangesResponse
+	feed, err := open(ctx, client.FeedOptions{
+		After: client.FeedCursor(req.Cursor), ScanFirst: req.ScanFirst, Share: int(req.Share), Shares: int(req.Shares),
+	})
+	if err == nil {
+		resp, err = gatherChanges(ctx, feed, time.Now().Add(wait))
+	}
+	if err != nil {
+		forwarded.Note(s.traffic, false, err, false)
+	}
+	return resp, err
+}
+
+// gatherChanges joins batches until every part of the table has answered, and either some have changed or a time has come.
+func gatherChanges(call context.Context, feed *client.Feed, waitUntil time.Time) (*pb.ChangesResponse, error) {
+	resp := &pb.ChangesResponse{Cursor: string(feed.Cursor()), More: true}
+	ctx, size := call, 0
+	for size < feedResponseSize && (size == 0 || resp.More) {
+		batch, err := feed.Next(ctx)
+		if len(batch.Changes)+len(batch.Dropped) == 0 {
+			err = cmp.Or(err, batch.Stalled)
+		}
+		waited := ctx.Err() != nil && !resp.More
+		if err != nil && size == 0 && !waited {
+			return nil, err
+		}
+		if err != nil || len(batch.Dropped) > 0 && len(resp.Changes) > 0 {
+			break // The cursor is from before this batch.
+		}
+		if !memoryOf(call).takeForReply(itemsOfChanges(batch.Changes)) {
+			return nil, errNoRoom
+		}
+		stop := func() {}
+		added := appendBatch(resp, batch)
+		if size == 0 && added > 0 {
+			ctx, stop = context.WithTimeout(call, feedPatience)
+		} else if size == 0 && batch.CaughtUp {
+			ctx, stop = context.WithDeadline(call, waitUntil)
+		}
+		defer stop()
+		size, resp.Cursor, resp.More = size+added, string(feed.Cursor()), !batch.CaughtUp
+	}
+	return resp, nil
+}
+
+func itemsOfChanges(changes []client.Change) []client.Item {
+	items := make([]client.Item, len(changes))
+	for i := range changes {
+		items[i] = client.Item{Key: changes[i].Key, Value: changes[i].Value}
+	}
+	return items
+}
+
+// appendBatch returns about how many bytes it has added.
+func appendBatch(resp *pb.ChangesResponse, batch client.ChangeBatch) (size int) {
+	for _, d := range batch.Dropped {
+		resp.Dropped = append(resp.Dropped, &pb.DroppedChanges{
+			First: d.First.String(), Last: d.Last.String(), AfterEpoch: d.AfterEpoch, AfterVersion: int64(d.AfterVersion),
+		})
+		size += proto.Size(resp.Dropped[len(resp.Dropped)-1])
+	}
+	for _, c := range batch.Changes {
+		change := changeOf(c)
+		resp.Changes, size = append(resp.Changes, change), size+proto.Size(change)
+	}
+	return size
+}
+
+func changeOf(c client.Change) *pb.Change {
+	change := &pb.Change{
+		Deleted: c.Deleted, Expired: c.Expired, Scanned: c.Scanned, Version: int64(c.Version), Epoch: c.Epoch, Position: c.Position.String(),
+	}
+	change.Key, change.KeyBytes = textOrBytes([]byte(c.Key))
+	if !c.Deleted {
+		change.Value, change.ValueBytes = textOrBytes(c.Value)
+	}
+	if cart := c.Cart; cart != nil {
+		change.State, c.Expires = new(string(cart.State)), cart.Expires
+		for _, line := range cart.Lines {
+			change.Lines = append(change.Lines, &pb.Line{Item: line.Item, Quantity: line.Quantity})
+		}
+	}
+	if !c.Expires.IsZero() {
+		change.Expires = timestamppb.New(c.Expires)
+	}
+	return change
+}

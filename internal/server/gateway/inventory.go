@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/cellstone/cellstone/api/cellstone/v1"
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/stats"
+	"github.com/cellstone/cellstone/internal/server/forwarded"
+)
+
+type inventoryService struct {
+	client  *client.Client
+	traffic *stats.Meter
+}
+
+// An inventoryRequest is any message that names an inventory.
+type inventoryRequest interface {
+	proto.Message
+	GetInventory() string
+}
+
+func (s inventoryService) open(ctx context.Context, req inventoryRequest) *client.Inventory {
+	memoryOf(ctx).settle(proto.Size(req), client.MaxCartLines)
+	return s.client.Inventory(cmp.Or(req.GetInventory(), client.DefaultInventory))
+}
+
+// sortOut tells a failed condition, which is an answer, from an error, which it counts.
+func (s inventoryService) sortOut(err error, writes bool) (unmet *client.Error, _ error) {
+	if unmet, ok := errors.AsType[*client.Error](err); ok && unmet.Outcome == client.ErrConditionFailed {
+		return unmet, nil
+	}
+	forwarded.Note(s.traffic, writes, err, false)
+	return nil, err
+}
+
+func (s inventoryService) NewCartId(ctx context.Context, req *pb.NewCartIdRequest) (*pb.NewCartIdResponse, error) {
+	id, err := s.open(ctx, req).NewCartID(ctx)
+	if _, err := s.sortOut(err, false); err != nil {
+		return nil, err
+	}
+	return &pb.NewCartIdResponse{Id: id}, nil
+}
+
+func (s inventoryService) Hold(ctx context.Context, req *pb.HoldRequest) (*pb.CartResponse, error) {
+	t, holdFor := new(translator), client.DefaultHold
+	if req.HoldFor != nil {
+		holdFor = t.duration("hold_for", req.HoldFor)
+	}
+	if t.err != nil {
+		return nil, t.err
+	}
+	cart, err := s.open(ctx, req).Hold(ctx, req.Id, linesOf(req.Lines), holdFor)
+	return s.answer(ctx, req.Id, true, cart, err)
+}
+
+func (s inventoryService) Place(ctx context.Context, req *pb.PlaceRequest) (*pb.CartResponse, error) {
+	t := new(translator)
+	order := t.either("order", req.Order, req.OrderBytes)
+	if t.err != nil {
+		return nil, t.err
+	}
+	var wait client.Option
+	if req.WaitRemote {
+		wait = client.WaitRemote()
+	}
+	cart, err := s.open(ctx, req).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), wait)
+	return s.answer(ctx, req.Id, true, cart, err)
+}
+
+func (s inventoryService) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CartResponse, error) {
+	cart, err := s.open(ctx, req).Cancel(ctx, req.Id)
+	return s.answer(ctx, req.Id, true, cart, err)
+}
+
+func (s inventoryService) GetCart(ctx context.Context, req *pb.GetCartRequest) (*pb.CartResponse, error) {
+	cart, err := s.open(ctx, req).Cart(ctx, req.Id)
+	return s.answer(ctx, req.Id, false, cart, err)
+}
+
+func linesOf(given []*pb.Line) (lines []client.Line) {
+	for _, line := range given {
+		lines = append(lines, client.Line{Item: line.Item, Quantity: line.Quantity})
+	}
+	return lines
+}
+
+// answer translates the end of a call about a cart.
+func (s inventoryService) answer(ctx context.Context, id string, writes bool, cart client.Cart, err error) (*pb.CartResponse, error) {
+	resp := &pb.CartResponse{Id: id, Applied: err == nil, State: string(cart.State), Duplicate: cart.Duplicate}
+	switch unmet, err := s.sortOut(err, writes); {
+	case err != nil:
+		return nil, err
+	case unmet != nil:
+		if resp.Reason = &unmet.Code; errors.Is(unmet, client.ErrSoldOut) {
+			resp.Item, resp.Available = &unmet.Item, &unmet.Available
+		}
+		return resp, nil
+	}
+	if fits := memoryOf(ctx).takeForReply([]client.Item{{Value: cart.Order}}); !fits && writes {
+		return nil, replyDropped("")
+	} else if !fits {
+		return nil, errNoRoom
+	}
+	resp.Order, resp.OrderBytes = textOrBytes(cart.Order)
+	for _, line := range cart.Lines {
+		resp.Lines = append(resp.Lines, &pb.Line{Item: line.Item, Quantity: line.Quantity})
+	}
+	if !cart.Expires.IsZero() {
+		resp.Expires = timestamppb.New(cart.Expires)
+	}
+	if cart.ShardClosed {
+		resp.ShardClosed = new(true)
+	}
+	return resp, nil
+}
+
+func (s inventoryService) AddStock(ctx context.Context, req *pb.AddStockRequest) (*pb.AddStockResponse, error) {
+	if req.By == nil {
+		return nil, invalid("a change of stock needs by")
+	}
+	duplicate, err := s.open(ctx, req).AddStock(ctx, req.Item, *req.By, client.RequestID(req.RequestId))
+	switch unmet, err := s.sortOut(err, true); {
+	case err != nil:
+		return nil, err
+	case unmet != nil:
+		return &pb.AddStockResponse{Reason: &unmet.Code, Available: &unmet.Available}, nil
+	}
+	return &pb.AddStockResponse{Applied: true, Duplicate: duplicate}, nil
+}
+
+func (s inventoryService) GetStock(ctx context.Context, req *pb.GetStockRequest) (*pb.GetStockResponse, error) {
+	stock, err := s.open(ctx, req).Stock(ctx, req.Item)
+	if _, err := s.sortOut(err, false); err != nil {
+		return nil, err
+	}
+	return &pb.GetStockResponse{Available: stock.Available, Exact: stock.Exact, Unreachable: stock.Unreachable}, nil
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/replication/celltime"
+	"github.com/cellstone/cellstone/internal/replication/rounds"
+)
+
+// maxDecodeWait is how long a round waits for clients' frames to be decoded, and their rows to be read. Requests that take
+// longer go in the next round.
+const maxDecodeWait = 2 * time.Millisecond
+
+// An intake is the loop's state for taking clients' requests.
+//
+// While rounds are paced, requests stay in their sockets. At the end of a tick the loop releases the connections'
+// goroutines, and takes the requests once they have all finished. A crowded node reads requests as they arrive, so that
+// all of its queue is where admission can count it.
+type intake struct {
+	pacer       *rounds.Pacer
+	surge       surgeWatch
+	holding     bool          // Requests are staying in their sockets.
+	decodeUntil time.Duration // Zero unless the loop is waiting for the goroutines that it has released.
+
+	waiting atomic.Int64 // How many requests have been queued in this tick.
+	taken   int          // How many of them the host has been given.
+	paced   atomic.Bool  // The loop will come for them without being woken.
+}
+
+// enqueue waits for a place in the loop's queue. A full queue ends the wait for the next round.
+func (l *loop) enqueue(ctx context.Context, batch requestBatch) {
+	if !put(ctx, l, l.requests, batch) {
+		batch.take()
+		return
+	}
+	l.intake.waiting.Add(int64(len(batch.requests)))
+	if !l.intake.paced.Load() || len(l.requests) == cap(l.requests) {
+		l.poller.Wake()
+	}
+}
+
+// takeRequests gives the host the requests that are waiting, if a round is due.
+func (l *loop) takeRequests(now celltime.Reading) {
+	in := &l.intake
+	if len(l.requests) < cap(l.requests) && !(l.hasReadClients(now.Mono) && in.pacer.Due(now.Mono, int(in.waiting.Load()))) {
+		return
+	}
+	taken, routine := 0, 0
+	for range len(l.requests) {
+		requests := (<-l.requests).take()
+		for i := range requests {
+			if isRoutine(&requests[i].Command) {
+				routine++
+			}
+			l.host.Submit(&requests[i])
+		}
+		taken += len(requests)
+	}
+	in.taken += taken
+	l.cpuProbe.operations.Add(int64(taken - routine))
+	if in.decodeUntil == 0 { // Otherwise the queue was full, and the rest of this tick's requests are still to come.
+		in.pacer.Took(now.Mono, l.cellTime.Now(now), in.taken)
+		if in.surge.note(now.Mono, in.taken) {
+			l.reportSoon()
+		}
+		in.waiting.Add(int64(-in.taken))
+		in.taken = 0
+	}
+}
+
+// hasReadClients reports whether the requests that were in the sockets when the pacer's time came are in the queue.
+func (l *loop) hasReadClients(now time.Duration) bool {
+	in := &l.intake
+	if in.holding && in.decodeUntil == 0 && now >= in.pacer.Next() {
+		in.decodeUntil = now + maxDecodeWait
+		l.poller.ReleaseClients()
+		l.wokeOthers = l.wokeOthers || l.poller.HasPending()
+	}
+	if now < in.decodeUntil && l.poller.HasPending() {
+		return false
+	}
+	in.decodeUntil = 0
+	return true
+}
+
+// planIntake follows an iteration that began at some time. It returns the sooner of wake and when requests need the next.
+func (l *loop) planIntake(began, wake time.Duration) time.Duration {
+	in := &l.intake
+	next := max(in.decodeUntil, in.pacer.Next())
+	paced := next > began
+	in.paced.Store(paced)
+	in.holding = paced && !l.gate.Crowded()
+	l.poller.HoldClients(in.holding)
+	if queued := len(l.requests); queued == cap(l.requests) {
+		return began
+	} else if paced || queued > 0 {
+		return min(wake, next)
+	}
+	return wake
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
+)
+
+// A large spill puts its packs in a retry file, and gives Pebble only their keys, each with a retryfile.Ref at its end.
+// Those keys are the whole index. Whatever deletes, moves or replaces a range's data does so to them, and no step needs
+// to know about files. CollectRetryFiles finds the files that are left with no key. See journal/3400.
+
+var allPacks = extent{[]byte{byte(sectionPacks)}, []byte{byte(sectionSortedPacks + eval.Slots)}}
+
+const (
+	// Tend collects once in so many calls. A collection reads the key of every pack, of which a busy node has millions.
+	collectEvery = 60
+
+	// A file is sparse if less than one part in sparseShare is in use. Ranges clear their slots at different times, so
+	// every file is sparse for a while. One that stays so for maxSparse collections has the last records of a range that
+	// has gone idle, and those are moved into Pebble.
+	sparseShare = 2
+	maxSparse   = 10
+
+	// packsPerBatch bounds how long such a move holds up spills.
+	packsPerBatch = 1024
+)
+
+// refIn returns where a pack is, if it is in a retry file.
+func refIn(key []byte) (ref retryfile.Ref, inFile bool, err error) {
+	if len(key) <= packKeySize {
+		return ref, false, nil
+	}
+	ref, err = retryfile.ParseRef(key[packKeySize:])
+	return ref, err == nil, corrupt(err)
+}
+
+// loadPack returns a pack's key and records as they would be if the records were in Pebble.
+func (s *Store) loadPack(key, value []byte) (_, records []byte, err error) {
+	ref, inFile, err := refIn(key)
+	if !inFile {
+		return key, value, err
+	}
+	records, err = s.retryFiles.Read(ref)
+	return key[:packKeySize], records, classifyRetryFile(err)
+}
+
+func classifyRetryFile(err error) error {
+	if errors.Is(err, retryfile.ErrDamaged) {
+		return corrupt(err)
+	}
+	return err
+}
+
+// CollectRetryFiles deletes the retry files that hold no record any longer. Tend calls it. Calls must not overlap with
+// each other, or with Tend.
+func (s *Store) CollectRetryFiles(ctx context.Context) error {
+	if err := s.mergeIDRuns(ctx); err != nil {
+		return err
+	}
+	s.writing.Lock() // No spill is between finishing its file and committing its keys.
+	s.packsDeleted.Store(false)
+	sizes, runs, snapshot := s.retryFiles.Sizes(), s.ids.Runs(), s.db.NewSnapshot()
+	s.writing.Unlock()
+	used, err := usedBytes(ctx, snapshot, sizes)
+	if err = errors.Join(err, snapshot.Close()); err != nil {
+		return err
+	}
+	if err := s.dropIDRuns(runs, used); err != nil {
+		return err
+	}
+	s.yield(RetryFilesCounted)
+
+	var unused []retryfile.Number
+	sparse, overdue := map[retryfile.Number]int{}, false
+	for n, size := range sizes {
+		if used[n] == 0 {
+			unused = append(unused, n)
+		} else if used[n] < size/sparseShare {
+			sparse[n] = s.sparse[n] + 1
+			overdue = overdue || sparse[n] > s.maxSparse
+		}
+	}
+	s.sparse = sparse
+	for rest := allPacks; overdue && rest.start != nil; {
+		if rest.start, err = s.emptySparseFiles(rest); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	if len(unused) > 0 {
+		// Until the deletions of their keys are durable, a crash would bring those back.
+		if err := s.flushMemtable(); err != nil {
+			return err
+		}
+	}
+	return s.retryFiles.Retire(unused...)
+}
+
+// usedBytes returns how much of each file the keys name, and checks that the files reach that far.
+func usedBytes(ctx context.Context, r pebble.Reader, sizes map[retryfile.Number]int64) (used map[retryfile.Number]int64, err error) {
+	used = map[retryfile.Number]int64{}
+	walked := walkKeys(r, allPacks, func(key []byte) bool {
+		ref, inFile, malformed := refIn(key)
+		if err = malformed; inFile {
+			used[ref.File] += ref.Length
+			if ref.Offset+ref.Length > sizes[ref.File] {
+				err = corrupt(fmt.Errorf("retry file %d is missing, or too short", ref.File))
+			}
+		}
+		return err == nil && ctx.Err() == nil
+	})
+	return used, errors.Join(walked, err, ctx.Err())
+}
+
+// emptySparseFiles moves the packs of files that have long been sparse into Pebble, among the first keys of an extent. It
+// returns the key at which to go on, or nil at the end.
+func (s *Store) emptySparseFiles(e extent) (next []byte, err error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	batch, deletions := s.db.NewBatch(), s.db.NewBatch()
+	defer batch.Close()
+	defer deletions.Close()
+	seen, later := 0, new(seeker)
+	walked := iterate(s.db, e, func(it *pebble.Iterator) bool {
+		key := it.Key()
+		ref, inFile, _ := refIn(key)
+		moves := inFile && s.sparse[ref.File] > s.maxSparse
+		if seen++; seen > packsPerBatch || batch.Len() > 1<<20 {
+			next = bytes.Clone(key)
+		} else if moves && section(key[0]).holdsSortedPacks() {
+			err = s.unfileSortedPack(batch, it, later)
+			deletions.Delete(key, nil)
+		} else if moves {
+			var plain, records []byte
+			plain, records, err = s.loadPack(key, nil)
+			batch.Delete(key, nil)
+			batch.Set(plain, records, nil)
+		}
+		return next == nil && err == nil
+	})
+	if err = errors.Join(walked, err, closeSeekers(later)); err != nil {
+		return next, err
+	}
+	// A lookup reads a record's own key and its pack at different moments, so the pack goes only once all can see the key.
+	for _, b := range []*pebble.Batch{batch, deletions} {
+		if err == nil && !b.Empty() {
+			err = s.commit(b)
+		}
+	}
+	return next, err
+}
+
+// tendRetryFiles collects if that may find something, and deletes the files that an export has now let go.
+func (s *Store) tendRetryFiles(ctx context.Context) error {
+	if s.tended%collectEvery == 1 && (s.packsDeleted.Load() || len(s.sparse) > 0) {
+		return s.CollectRetryFiles(ctx)
+	}
+	return errors.Join(s.mergeIDRuns(ctx), s.retryFiles.Retire())
+}
+
+// retryFileShare estimates the bytes that are in retry files for so many bytes of packs in Pebble.
+func (s *Store) retryFileShare(packs uint64) (uint64, error) {
+	var files int64
+	for _, size := range s.retryFiles.Sizes() {
+		files += size
+	}
+	if files == 0 {
+		return 0, nil
+	}
+	all, err := s.estimateDiskUsage(allPacks.start, allPacks.end)
+	return uint64(float64(files) * float64(packs) / float64(max(all, packs, 1))), err
+}

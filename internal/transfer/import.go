@@ -1,0 +1,86 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/transfer/rowfile"
+)
+
+// An import takes its turn for this share of a second's rows at a time.
+const turnsPerSecond = 500
+
+// An importer is one run of Import.
+type importer struct {
+	Transfer
+	ctx       context.Context
+	window    *window
+	options   []client.Option
+	condition client.Option
+}
+
+// Import puts each row. If a key occurs twice, the later row stays. So importing the same rows again, after a failure,
+// leaves the table as one whole import would. It slows down while the fleet is busy, and returns once no write is under way.
+func (t Transfer) Import(ctx context.Context, rows iter.Seq2[rowfile.Row, error]) error {
+	im := &importer{Transfer: t, ctx: ctx, window: newWindow(slices.Contains(t.Options, client.WaitRemote())), options: t.options()}
+	if t.IfAbsent {
+		im.condition = client.IfAbsent()
+	}
+	err := im.send(rows)
+	return cmp.Or(im.window.drain(), err)
+}
+
+func (im *importer) send(rows iter.Seq2[rowfile.Row, error]) error {
+	turn, sent := max(im.Rate/turnsPerSecond, 1), 0
+	pace := rate.NewLimiter(rate.Limit(im.Rate), 4*turn)
+	for row, err := range rows {
+		if err == nil && sent%turn == 0 {
+			err = pace.WaitN(im.ctx, turn)
+		}
+		if err == nil {
+			err = im.window.enter(row)
+		}
+		if err != nil {
+			return err
+		}
+		sent++
+		im.put(row)
+	}
+	return nil
+}
+
+// put writes a row that has entered the window.
+func (im *importer) put(row rowfile.Row) {
+	op, began := client.Put(row.Key, row.Value, client.AllowEmpty(), client.Until(row.Expires), im.condition), time.Now()
+	im.Table.Start(im.ctx, []client.Op{op}, im.options, func(result client.Result, err error) {
+		if err == nil {
+			im.Progress(1, 0)
+		} else if errors.Is(err, client.ErrConditionFailed) {
+			im.Progress(1, 1)
+		} else if after, ok := retryAfter(err); ok && im.window.mayRetry() {
+			time.AfterFunc(after, func() { im.put(row) })
+			return
+		} else {
+			im.window.fail(row, err)
+			return
+		}
+		im.window.finish(row, result.Cell, began, time.Since(began))
+	})
+}
+
+// retryAfter returns when to repeat a write that was refused for load.
+func retryAfter(err error) (time.Duration, bool) {
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok || failure.Outcome != client.ErrRefused || failure.Code != kv.Overloaded.String() {
+		return 0, false
+	}
+	return min(max(failure.RetryAfter, 50*time.Millisecond), time.Second), true
+}

@@ -1,0 +1,107 @@
+// Package rowfile reads and writes files of keys and values, as JSON Lines or CSV. Any bytes and expiries survive the
+// round trip. A file is read rightly or refused with its line. docs/export.md describes both formats.
+package rowfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A Row is one key of a table.
+type Row struct {
+	Key     string
+	Value   []byte
+	Expires time.Time // Zero for never.
+}
+
+// A Format is a kind of file.
+type Format string
+
+// The values are also the usual extensions.
+const (
+	JSONLines Format = "jsonl"
+	CSV       Format = "csv"
+)
+
+// FormatOf returns the format that a file's name suggests.
+func FormatOf(name string) Format {
+	if strings.EqualFold(filepath.Ext(name), ".csv") {
+		return CSV
+	}
+	return JSONLines
+}
+
+// A Writer writes rows. They are not all written until Flush.
+type Writer interface {
+	Write(Row) error
+	Flush() error
+}
+
+// NewWriter returns a Writer of the format.
+func (f Format) NewWriter(w io.Writer) Writer {
+	if f == CSV {
+		return newCSVWriter(w)
+	}
+	return newJSONWriter(w)
+}
+
+// Read yields the rows of a file, and stops after an error. A table can store each row that it yields.
+func (f Format) Read(r io.Reader) iter.Seq2[Row, error] {
+	read := readJSON
+	if f == CSV {
+		read = readCSV
+	}
+	return func(yield func(Row, error) bool) {
+		text := transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+		if err := read(text, func(row Row) bool { return yield(row, nil) }); err != nil {
+			yield(Row{}, err)
+		}
+	}
+}
+
+// A LineError says what is wrong with a file.
+type LineError struct {
+	Line int
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+
+// maxRowText bounds the text of one row. An escape takes at most six bytes for one.
+const maxRowText = 7 * kv.MaxValueSize
+
+var (
+	errNotUTF8 = errors.New("it is not UTF-8 text; save the file as plain text in UTF-8")
+	errTooLong = fmt.Errorf("its row goes on for over %d MiB; a quote may be open, or a value too large", maxRowText>>20)
+)
+
+// newRow checks the fields of a row.
+func newRow(key string, value []byte, expires string) (row Row, err error) {
+	row = Row{Key: key, Value: value}
+	put := kv.Op{Kind: kv.Put, Key: []byte(key), Value: value}
+	if expires != "" {
+		if row.Expires, err = time.Parse(time.RFC3339, expires); err != nil {
+			return row, fmt.Errorf("expires must be a time with its zone, such as 2030-01-02T15:04:05Z, and not %.40q", expires)
+		}
+		put.Until = kv.TimestampOf(row.Expires)
+	}
+	cmd := kv.Command{Ops: []kv.Op{put}}
+	return row, cmd.Validate()
+}
+
+func (r Row) expiry() string {
+	if r.Expires.IsZero() {
+		return ""
+	}
+	return r.Expires.UTC().Format(time.RFC3339Nano)
+}
