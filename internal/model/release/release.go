@@ -16,10 +16,10 @@ type Protocol int
 
 const (
 	// Oldest is the protocol that this build writes until a later one is activated.
-	Oldest Protocol = 12
+	Oldest Protocol = 14
 
 	// Newest is the latest protocol that this build knows.
-	Newest Protocol = 12
+	Newest Protocol = 14
 )
 
 // A Stage is how far a node has come in the fleet's upgrades. Both numbers only rise.

@@ -80,17 +80,14 @@ func CallCommand(to Address, method string, body any) kv.Command {
 	return kv.Internal(kv.Call, to.Table, to.Position, encode(request{Method: method, Body: encode(body)}))
 }
 
-<<<<<<< HEAD
 // CodeUnreachable is the error of a call that its actor did not answer.
 const CodeUnreachable = "unreachable"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 // MethodOf returns the name of the method that a CallCommand calls, without reading its body.
 func MethodOf(cmd *kv.Command) string {
 	name, _, _ := bytes.Cut(bytes.TrimPrefix(cmd.Ops[0].Value, []byte(`{"method":"`)), []byte(`"`))
 	return string(name)
 }
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 // ParseReply decodes the result of a CallCommand.
 func ParseReply(to Address, result kv.Result, reply any) error {

@@ -43,16 +43,10 @@ type cellConn struct {
 	timer      *time.Timer // Nil while there are no calls.
 	trouble    string      // The last failure of a link.
 
-<<<<<<< HEAD
-	checks checkPace
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	nextCheck map[line]time.Time // When each line's path may next be checked.
-=======
 	results    []endedCall // Whose callbacks have yet to run.
 	delivering bool
 
-	nextCheck map[line]time.Time // When each line's path may next be checked.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	checks checkPace
 }
 
 func newCellConn(ctx context.Context, cfg Config, cell string, totals *[classCount]atomic.Int64) *cellConn {

@@ -71,7 +71,6 @@ type Locate struct {
 	Have *Have `json:"have,omitempty"`
 }
 
-<<<<<<< HEAD
 // LocateContacts returns the question with which a client that knows no table yet learns of other nodes. It asks for fresh
 // routes of the metadata table, which nodes of every release answer at once. The answer has all the Cells that the node knows of.
 func LocateContacts(call CallID) Locate {
@@ -82,11 +81,9 @@ func LocateContacts(call CallID) Locate {
 func (q *Locate) AsksForContacts() bool {
 	return q.Local != nil && *q.Local == 0 && q.Fresh
 }
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 // NearRoutes is how many routes a client learns at a time.
 const NearRoutes = 16
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 // MaxHold is the longest that a node holds a Locate.
 const MaxHold = time.Second

@@ -17,34 +17,10 @@ import (
 // first byte.
 const Magic = "\xceLLS"
 
-<<<<<<< HEAD
-// The two protocols that this build speaks.
-const (
-	// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
-	// a client nothing that the first client of this version cannot read. Package released tests that.
-	ClientVersion = 11
-
-	// NodeVersion covers all that nodes say to each other, over HTTP too, and what the cellstone command asks of them
-	// beyond keys. Nodes of different versions refuse each other.
-	NodeVersion = 13
-)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// The two protocols that this build speaks.
-const (
-	// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
-	// a client nothing that the first client of this version cannot read. Package released tests that.
-	ClientVersion = 11
-
-	// NodeVersion covers all that nodes say to each other, over HTTP too, and what the cellstone command asks of them
-	// beyond keys. Nodes of different versions refuse each other.
-	NodeVersion = 12
-)
-=======
 // ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
 // a client nothing that the first client of this version cannot read. Package released tests that. The protocol
 // between nodes has numbers of its own: see package release.
 const ClientVersion = 11
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 const maxHelloSize = 16 << 10
 
@@ -209,19 +185,11 @@ func ConnectStamped(ctx context.Context, dial DialFunc, addr string, hello Hello
 	return conn, stamp, nil
 }
 
-<<<<<<< HEAD
 func greet(conn net.Conn, hello Hello) (stamp int64, _ error) {
-	hello.Version = hello.Purpose.Version()
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
-	hello.Version = hello.Purpose.Version()
-=======
-func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
 	hello.Version = ClientVersion
 	if own := release.Own(); hello.Purpose.IsBetweenNodes() {
 		hello.Version, hello.Newest, hello.Active = int(own.Fenced), own.Newest, own.Active
 	}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
 		return 0, err
 	}

@@ -224,13 +224,7 @@ func appendSnapshot(b []byte, m *snapshot.Message) []byte {
 }
 
 func readSnapshot(r *codec.Reader) *snapshot.Message {
-<<<<<<< HEAD
-	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Unwanted))), Transfer: r.Word(), Seq: r.Uint()}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Declined))), Transfer: r.Word(), Seq: r.Uint()}
-=======
 	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.LastStep))), Transfer: r.Word(), Seq: r.Uint()}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	switch m.Step {
 	case 0:
 		r.Fail()

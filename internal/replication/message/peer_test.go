@@ -98,13 +98,7 @@ func TestAFrameWithABadMessageYieldsNone(t *testing.T) {
 		"a vote with entries":    encode(raftOf(pb.MsgVote, nil, entryAt(6, pb.EntryNormal, nil))),
 		"a short read context":   encode(raftOf(pb.MsgHeartbeatResp, []byte("short"))),
 		"an unknown entry":       encode(raftOf(pb.MsgApp, nil, entryAt(6, 3, nil))),
-<<<<<<< HEAD
-		"an unknown step":        encode(Message{Snapshot: &snapshot.Message{Step: snapshot.Unwanted + 1}}),
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		"an unknown step":        encode(Message{Snapshot: &snapshot.Message{Step: snapshot.Declined + 1}}),
-=======
 		"an unknown step":        encode(Message{Snapshot: &snapshot.Message{Step: snapshot.LastStep + 1}}),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		"an unknown kind":        {0x7f},
 		"not JSON":               {kindNotice, 9, 1, '{'},
 	} {

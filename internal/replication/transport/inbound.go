@@ -74,13 +74,7 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello, lend
 			wire.Reject(conn, wire.RejectNotReady, "the conversation has ended, or there are too many spare connections")
 			return
 		}
-<<<<<<< HEAD
-		m.read(in, conn, reader, wire.WelcomeStamped(conn, m.config.Hello.Boot))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		m.read(in, conn, reader, wire.WelcomePeer(conn, m.config.Hello.Boot))
-=======
-		m.read(in, c, wire.WelcomePeer(conn, m.config.Hello.Boot))
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		m.read(in, c, wire.WelcomeStamped(conn, m.config.Hello.Boot))
 		return
 	}
 
