@@ -89,9 +89,6 @@ func (m *Map) Apply(d *Delta) *Map {
 	next.Removed = merge(m.Removed, d.Rows.Removed, func(a, b Removal) int { return cmp.Compare(a.Node, b.Node) })
 	next.Tables = merge(m.Tables, d.Rows.Tables, func(a, b Table) int { return cmp.Compare(a.ID, b.ID) })
 	next.Ranges = merge(m.Ranges, d.Rows.Ranges, compareRanges)
-	if d.MayAbsorb() {
-		next.Ranges = withoutAbsorbed(next.Ranges)
-	}
 	isAbandoned := func(p Placement) bool { return next.Abandons(p.Bounds) }
 	hasCopies := slices.ContainsFunc(next.Tables, func(t Table) bool { return t.Copy })
 	if hasCopies && (len(d.Rows.Tables) > 0 || slices.ContainsFunc(d.Rows.Ranges, isAbandoned)) {

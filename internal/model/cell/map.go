@@ -85,18 +85,15 @@ type Table struct {
 	Copy  bool              `json:"copy,omitempty"`
 	Parts []keyspace.Bounds `json:"parts,omitempty"`
 
-<<<<<<< HEAD
 	// FreedTrusts outlast the ranges of the parts that have gone. A node that was away may have writes that they gave up.
 	FreedTrusts []FreedTrust `json:"freed_trusts,omitempty"`
 
 	// FirstRange is the ID of the first range that the table was given. If the map loses a copy, the fleet has it made
 	// again under the same table ID, and this tells the two apart.
 	FirstRange RangeID `json:"first_range,omitempty"`
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	// A cell that stands alone drops a table by making it a Copy with no Parts. While it is Dropping, its name is not free.
 	Dropping bool `json:"dropping,omitempty"`
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Abandons reports whether the map shows that a range is of no more use.

@@ -11,9 +11,6 @@ func (r Range) SplitBy(split Split) (left, right Range) {
 	left, right = r, r
 	right.ID = split.Right
 	left.Bounds, right.Bounds = r.Bounds.SplitAt(split.At)
-	if r.Merged != 0 {
-		left.EndSince = r.Generation
-	}
 	return left, right
 }
 

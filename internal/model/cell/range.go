@@ -67,11 +67,6 @@ type Range struct {
 	// TrustEpoch is that of the entry that made this generation. In the map, it is that of a later entry if a replica
 	// has applied one in this generation.
 	TrustEpoch TrustEpoch `json:"trust_epoch,omitempty"`
-
-	// These are zero unless ranges merge; see merge.go.
-	SealedFor Generation `json:"sealed_for,omitempty"` // The generation of its left neighbor that may absorb it.
-	Merged    Generation `json:"merged,omitempty"`     // The latest that a merge gave to it, or to a range that it split from.
-	EndSince  Generation `json:"end_since,omitempty"`  // Of the split that made its upper boundary, if a merge came before that.
 }
 
 // NewRange returns the first generation of a range with voters on nodes.

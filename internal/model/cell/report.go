@@ -179,7 +179,7 @@ type ReplicaStatusReport struct {
 // An Order asks a range's leader for one change. Orders are not stored: the
 // controller repeats an order until a status report shows it done, and a range ignores
 // one that was meant for another generation. Exactly one of Voters, Split,
-// MergeInto, Lead, Shed, DiscardBefore and AbsorbedBy is set.
+// Lead, Shed and DiscardBefore is set.
 type Order struct {
 	Range      RangeID    `json:"range"`
 	Generation Generation `json:"generation"`
@@ -192,18 +192,12 @@ type Order struct {
 
 	Split *Split `json:"split,omitempty"`
 
-	// MergeInto is the generation of the left neighbor that is to absorb the range. One node must lead both.
-	MergeInto Generation `json:"merge_into,omitempty"`
-
 	Lead NodeID `json:"lead,omitempty"` // Hand leadership to this voter.
 
 	Shed *Shed `json:"shed,omitempty"` // Unlike the others, it is for a follower.
 
 	// DiscardBefore is for a learner. If its log ends before this epoch, it is from writes that were given up, and is erased.
 	DiscardBefore TrustEpoch `json:"discard_before,omitempty"`
-
-	// AbsorbedBy is for a replica that has missed its range's merge, and may now be erased. See Map.AbsorbedBy.
-	AbsorbedBy Generation `json:"absorbed_by,omitempty"`
 }
 
 // A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/1417.

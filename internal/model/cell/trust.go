@@ -81,9 +81,9 @@ func (t Table) FreedEpoch(bounds keyspace.Bounds) (latest TrustEpoch) {
 // KeepingOnly returns the row of a copy that is to keep only some parts, with the trusts of the ranges that this frees.
 func (m *Map) KeepingOnly(t Table, parts []keyspace.Bounds) Table {
 	t.Parts, t.FreedTrusts = parts, slices.Clone(t.FreedTrusts)
-	for i := range m.Ranges {
-		bounds, epoch := m.Ranges[i].Bounds, m.Ranges[i].latestEpoch()
-		if bounds.Table != t.ID || epoch == 0 || slices.ContainsFunc(parts, bounds.Overlaps) {
+	for _, p := range m.RangesIn(keyspace.Whole(t.ID)) {
+		bounds, epoch := p.Bounds, p.latestEpoch()
+		if epoch == 0 || slices.ContainsFunc(parts, bounds.Overlaps) {
 			continue
 		}
 		if n := len(t.FreedTrusts); n > 0 && bounds.First > 0 {
