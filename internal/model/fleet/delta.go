@@ -34,9 +34,11 @@ type header struct {
 	Fleet string   `json:"fleet,omitempty"`
 	Era   Era      `json:"era,omitempty"`
 	Heard []string `json:"heard,omitempty"`
+
+	Restores Restores `json:"restores,omitzero"`
 }
 
-func (m *Map) header() header { return header{m.Fleet, m.Era, m.Heard} }
+func (m *Map) header() header { return header{m.Fleet, m.Era, m.Heard, m.Restores} }
 
 // Changes turn one particular map into another. They mean nothing for any other map.
 type Changes struct {
@@ -86,7 +88,7 @@ func (m *Map) With(c Changes) (*Map, error) {
 		return nil, errOtherBase
 	}
 	return &Map{
-		Fleet: c.Fleet, Era: c.Era, Heard: c.Heard,
+		Fleet: c.Fleet, Era: c.Era, Heard: c.Heard, Restores: c.Restores,
 		Cells: c.Cells.apply(m.Cells), Tables: c.Tables.apply(m.Tables),
 		Spans: c.Spans.apply(m.Spans), Failovers: c.Failovers.apply(m.Failovers),
 		SharedTables: c.SharedTables.apply(m.SharedTables), Drops: c.Drops.apply(m.Drops),

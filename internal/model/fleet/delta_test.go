@@ -59,3 +59,58 @@ func TestAMergeOfTheRecordsThatDifferIsAMergeOfAll(t *testing.T) {
 		}
 	}
 }
+
+// A field that is added to Map must be added to its digest, its changes and its merge too.
+func TestEveryFieldOfAMapTravels(t *testing.T) {
+	for field := range reflect.TypeFor[Map]().Fields() {
+		var empty, m Map
+		fill(reflect.ValueOf(&m).Elem().FieldByIndex(field.Index))
+		if m.Digest() == empty.Digest() {
+			t.Errorf("the digest ignores %s", field.Name)
+		}
+		text, _ := json.Marshal(empty.ChangesTo(&m))
+		var changes Changes
+		if err := json.Unmarshal(text, &changes); err != nil {
+			t.Fatal(err)
+		}
+		if rebuilt, err := empty.With(changes); err != nil || !reflect.DeepEqual(rebuilt, &m) {
+			t.Errorf("the changes lose %s: they make %+v: %v", field.Name, rebuilt, err)
+		}
+		if empty.Digest()+empty.DigestChange(changes) != m.Digest() {
+			t.Errorf("the change of the digest ignores %s", field.Name)
+		}
+		if empty.Merge(&m).Digest() != m.Digest() || m.Merge(&empty).Digest() != m.Digest() {
+			t.Errorf("a merge loses %s", field.Name)
+		}
+	}
+}
+
+// fill gives every part of a value something other than zero.
+func fill(v reflect.Value) {
+	switch {
+	case v.CanInt():
+		v.SetInt(1)
+	case v.CanUint():
+		v.SetUint(1)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	case v.Kind() == reflect.String:
+		v.SetString("a")
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fill(v.Index(0))
+	case v.Kind() == reflect.Map:
+		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		fill(key)
+		fill(value)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(key, value)
+	default:
+		for i := range v.NumField() {
+			fill(v.Field(i))
+		}
+	}
+}

@@ -148,17 +148,14 @@ type RetiredCopy struct {
 
 	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
-<<<<<<< HEAD
 	// Stated is the watermark of NewHome on which that failover's cut-off and possible loss rest, or zero if they rest on none.
 	// A new home that has less stays closed.
 	Stated kv.Timestamp `json:"stated,omitempty"`
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	// PriorLoss is the span's LossEpoch before that failover, or with ByAdoption before the adoption that retired this standby.
 	// Only the spans of inventories' shards record these.
 	PriorLoss  Epoch `json:"prior_loss,omitempty"`
 	ByAdoption bool  `json:"by_adoption,omitempty"`
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.
@@ -167,17 +164,11 @@ type RetiredCopy struct {
 
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 
-<<<<<<< HEAD
 	// NewHomeBegan bounds the versions that the new home had when it took over. It comes with the Cut, and is zero if unknown.
 	NewHomeBegan kv.Version `json:"new_home_began,omitempty"`
 
-	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
-=======
 	// Uncertain says that the new home's copy had a gap, or could not be checked for one. Its Cut is then zero, so writes
 	// that were kept lie beyond it too.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	Uncertain bool `json:"uncertain,omitempty"`
 
 	// Doubted says that the span has gone on from older data since the copy was retired. The Cut then no longer shows what the home
