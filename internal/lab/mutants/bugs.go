@@ -64,13 +64,6 @@ var Bugs = []Bug{
 		Story: "retry records never reach the store, so a retry is applied again",
 		edits: []edit{{
 			file: "internal/storage/store/buffer.go",
-<<<<<<< HEAD
-			old:  "b.retries.add(slotted{retry, window.SlotFor(retry.Lasting)})\n\t\tb.byID.add(hashOfID(retry.Position, retry.ID))",
-			new:  "_ = retry",
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-			old:  "b.retries.add(slotted{retry, slot})\n\t\tb.byID.add(hashOfID(retry.Position, retry.ID))",
-			new:  "_ = retry",
-=======
 			old:  "b.retries.add(item{e.Retries[i].Position, number, offsets[i]})\n\t\tb.byID.add(hash)",
 			new:  "_, _ = offsets, hash",
 		}},
@@ -83,7 +76,6 @@ var Bugs = []Bug{
 			file: "internal/multicell/shardkeeper/reopen.go",
 			old:  `case failure.Code == "unreachable":`,
 			new:  "case failed:\nreturn nil, nil\ncase false:",
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}},
 	},
 	{

@@ -83,20 +83,10 @@ func (p *process) open() {
 	})
 	p.check(err)
 	config := multiraft.Config{
-<<<<<<< HEAD
 		Self: m.id, Boot: cell.Boot(p.boot), Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
-		Silence: silence, RetryWindow: retryWindow, ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
-		Seal: m.drive.seal, Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
-		Silence: silence, RetryWindow: retryWindow, ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
-		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
-=======
-		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
 		Silence: silence, RetryWindow: cmp.Or(s.settings.retryWindow, retryWindow),
 		ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
-		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		Seal: m.drive.seal, Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
 	}
 	config.Gate = admission.NewGate()
 	p.pacer = rounds.NewPacer(config.Gate)

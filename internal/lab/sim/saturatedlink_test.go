@@ -142,16 +142,10 @@ func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
 	manyRanges.cell.policy.RangesPerNode = 160
 	for name, settings := range map[string]fleetSettings{"that split": plainFleet(), "that do not split": manyRanges} {
 		t.Run(name, func(t *testing.T) {
-<<<<<<< HEAD
-			if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, Soak: true}) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-			if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, ByChance: true, Soak: true}) {
-=======
 			if name == "that do not split" && os.Getenv("CELLSTONE_SOAK") == "" {
 				t.Skip("it is too heavy for CI; set CELLSTONE_SOAK=1 to run it")
 			}
-			if name == "that split" && knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, ByChance: true, Soak: true}) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+			if name == "that split" && knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, Soak: true}) {
 				return
 			}
 			tellSeedsOfFleet(t, *firstSeed, seedsToRun(6), settings, func(sc *scene) { sc.mustAdvanceOnASaturatedLink(func() {}) })

@@ -28,16 +28,10 @@ func (d *actorLoop) jobs() *actorhost.Jobs {
 	}
 	m.runner.Boot()
 	m.runner.OnNews(d.checkIn)
-<<<<<<< HEAD
-	return &actorhost.Jobs{Node: m.String(), NodeID: m.id, Token: func(c fence.Claims, _ int) string { return c.Token(secret) }, Runner: m.runner, Cell: d}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return &actorhost.Jobs{Node: m.String(), Token: func(c fence.Claims) string { return c.Token(secret) }, Runner: m.runner, Cell: d}
-=======
 	return &actorhost.Jobs{
-		Node: m.String(), Token: func(c fence.Claims) string { return c.Token(secret) }, Runner: m.runner, Cell: d, PostToHost: d.post,
-		PostToSchedulers: func(event func(*actorhost.Schedulers)) { d.post(func() { event(d.schedulers) }) },
+		Node: m.String(), NodeID: m.id, Token: func(c fence.Claims, _ int) string { return c.Token(secret) }, Runner: m.runner, Cell: d,
+		PostToHost: d.post, PostToSchedulers: func(event func(*actorhost.Schedulers)) { d.post(func() { event(d.schedulers) }) },
 	}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func (d *actorLoop) checkIn() { d.post(func() { d.actorHost.CheckIn() }) }

@@ -156,13 +156,7 @@ func describe(m message.Message) string {
 		text, _ := json.Marshal(m.Notice) // It was JSON a moment ago.
 		return fmt.Sprintf("r%d %s", m.Range, text)
 	}
-<<<<<<< HEAD
-	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined", "unwanted"}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined"}
-=======
-	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined", "fetch", "busy", "absent"}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	steps := []string{"", "offer", "pull", "chunk", "last chunk", "installed", "declined", "unwanted", "fetch", "busy", "absent"}
 	text := fmt.Sprintf("snapshot %04x %s", m.Snapshot.Transfer>>48, steps[m.Snapshot.Step])
 	if state := m.Snapshot.State; state != nil {
 		text += fmt.Sprintf(" r%d generation %d at %d/%d", state.Range.ID, state.Range.Generation, state.Term, state.Index)

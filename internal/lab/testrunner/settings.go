@@ -11,18 +11,12 @@ import (
 const (
 	// realTimeShare is the share of the cores that tests with real clocks may reserve. Each reserves its average use, and
 	// the rest is for their peaks. Lower it first if drills starve.
-<<<<<<< HEAD
 	realTimeShare = 0.55
 
 	// That share shrinks with the machine's pace, which is measured over about paceMemory. It never falls below leastSpeed
 	// times itself, so that a run takes at most about half as long again for it. journal/5800 has the reasons.
 	paceMemory = 20 * time.Second
 	leastSpeed = 0.65
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	realTimeShare = 0.6
-=======
-	realTimeShare = 0.65
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// leastFleetCores is reserved for each long test with real processes, however little it uses. It limits how many
 	// fleets share the disk: 13 on 32 cores.

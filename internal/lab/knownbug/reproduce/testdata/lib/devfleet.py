@@ -16,7 +16,7 @@ class Fleet(Cli):
         cleanups.callback(self.run, "dev", "down")  # This removes its cgroups. All else ends with the script's namespaces.
 
     def up(self, cells: int, *node_flags: str, nodes: int = 3, batch: int = 0, more: Sequence[str] = (), small: bool = True) -> None:
-        flags = ["--node-flag=" + flag for flag in ("--no-disk-reserve", *(SMALL_NODES if small else ()), *node_flags)]
+        flags = ["--node-flag=" + flag for flag in ("--no-disk-reserve", "--ranges-per-node=2", *(SMALL_NODES if small else ()), *node_flags)]
         self.must("dev", "up", "--detach", f"--cells={cells}", f"--nodes={nodes}", f"--batch={batch}", "--netem=false", *more, *flags)
 
     def spans(self, table: str = "default") -> Json:
