@@ -15,21 +15,6 @@ var Bugs = []Bug{
 		}},
 	},
 	{
-		Name:   "leaky-seal",
-		Story:  "a range goes on taking writes after it is sealed for a merge",
-		Merges: true,
-		edits: []edit{{
-			file: "internal/replication/replica/serve.go",
-			old:  " || t.replica.IsSealed()",
-		}},
-	},
-	{
-		Name:   "merged-window",
-		Story:  "a merged range takes its right side's request ids for new ones",
-		Merges: true,
-		edits:  []edit{{file: "internal/storage/eval/merge.go", old: "m.Window.absorb(right.Window, retryWindow)"}},
-	},
-	{
 		Name:  "silent-loss",
 		Story: "a feed goes on after a failover without saying which delivered changes were dropped",
 		Feeds: true,

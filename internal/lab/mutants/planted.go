@@ -28,7 +28,6 @@ type Bug struct {
 	Store bool   // It is for the randomized test of the store and the evaluator, and not for the simulation.
 
 	Backfills bool // It shows only in a backfill of many pages.
-	Merges    bool // It shows only where ranges merge.
 	Carts     bool // It shows only in an inventory.
 	Feeds     bool // It shows only in a change feed.
 	Restores  bool // It shows only after disks have been put back.

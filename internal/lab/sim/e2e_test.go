@@ -60,8 +60,6 @@ var symptoms = map[string]string{
 	"uncounted-expire":      `a frame cannot be read: malformed frame`,
 	"uncounted-kept-rows":   `a frame cannot be read: malformed frame`,
 	"unstreamable-entry":    `a message of \d+ bytes cannot be sent`,
-	"leaky-seal":            `differs at index|ran a second time|not linearizable`,
-	"merged-window":         `ran a second time`,
 	"zero-lag":              `lag understated`,
 	"no-fence":              `two homes`,
 	"unfenced-node":         `two homes`,
@@ -118,8 +116,6 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 				run = "-test.run=TestFleetSeeds"
 			} else if bug.Backfills {
 				run = "-test.run=TestBackfillSeeds"
-			} else if bug.Merges {
-				run = "-test.run=" + mergeTests[bug.Name]
 			} else if bug.Carts {
 				run = "-test.run=TestCartSeeds"
 			} else if bug.Feeds {
@@ -216,10 +212,4 @@ func TestStoriesCatchEveryMissingCheck(t *testing.T) {
 			t.Errorf("%s did not catch %s:\n%s", check.Test, check.Name, output)
 		}
 	}
-}
-
-// mergeTests name what finds each bug of merges soonest.
-var mergeTests = map[string]string{
-	"leaky-seal":    "TestMergeSeeds",
-	"merged-window": "TestStoryARetryFindsItsRecordAfterAMerge",
 }

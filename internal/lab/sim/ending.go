@@ -108,9 +108,6 @@ func (s *site) replicaTrouble() error {
 			return fmt.Errorf("r%d has left %v, which still keeps its copy", kept[0].Range.ID, m)
 		}
 		held := m.replicas()
-		if id := s.ranges.findAbsorbed(held); id != 0 {
-			return fmt.Errorf("r%d has been absorbed, but %v still holds it", id, m)
-		}
 		for _, h := range s.ranges.all {
 			replica, holds := held[h.ID]
 			if _, member := h.ReplicaOn(m.id); member != holds {

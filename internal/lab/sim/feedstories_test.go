@@ -70,9 +70,9 @@ func (s *site) sendToDefaultTable(cmd kv.Command, done func(kv.Result)) {
 	}
 }
 
-func TestStoryAFeedGoesOnThroughSplitsMergesAndElections(t *testing.T) {
+func TestStoryAFeedGoesOnThroughSplitsAndElections(t *testing.T) {
 	settings := threeNodes()
-	settings.policy.RangesPerNode, settings.policy.Merges, settings.policy.SplitSize = 0, true, 1<<30
+	settings.policy.RangesPerNode, settings.policy.SplitSize = 0, 1<<30
 	tellSeeds(t, *firstSeed, seedsToRun(2), settings, func(st *stage) {
 		st.operate(func(core *controller.Core, now time.Time) (*cell.Delta, error) {
 			return core.AlterTable(now, adminapi.TableChange{Name: cell.DefaultTable, Feed: new(adminapi.MillisOf(time.Hour))})
@@ -81,7 +81,7 @@ func TestStoryAFeedGoesOnThroughSplitsMergesAndElections(t *testing.T) {
 		f := newFeedRun(st.world, func() feedConnection { return st.sendToDefaultTable }, func(feedcheck.Event) bool { return false })
 		f.addSleeper(false)
 		for round := range 2 {
-			for m := newMeddler(st.site); len(st.ranges.all) <= 6; st.wait(300 * ms) {
+			for m := newMeddler(st.site); len(st.ranges.all) <= 6+5*round; st.wait(300 * ms) {
 				st.unguided = true
 				h := pick(st.dice, st.ranges.all[1:]...)
 				m.split(h, h.Bounds.Middle())
@@ -92,7 +92,7 @@ func TestStoryAFeedGoesOnThroughSplitsMergesAndElections(t *testing.T) {
 			st.wait(time.Second)
 			victim.start()
 			st.unguided = false
-			st.must(st.until(patience, func() bool { return len(st.ranges.all) == 2 }), "some ranges did not merge")
+			st.wait(3 * time.Second)
 		}
 		f.finish(func() {})
 	})

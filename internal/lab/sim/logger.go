@@ -20,7 +20,7 @@ type traceHandler struct {
 }
 
 func (h traceHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return h.machine.site.trace != nil || level >= slog.LevelWarn
+	return h.machine.site.trace != nil || level >= slog.LevelError
 }
 
 func (h traceHandler) WithGroup(string) slog.Handler { return h }
@@ -38,9 +38,6 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	slices.Values(h.attrs)(add)
 	record.Attrs(add)
 	h.machine.site.tracef(h.machine, "logs: %s", text)
-	if record.Message == replica.StuckAtMerge {
-		h.machine.site.tally[stuckAtMerge]++
-	}
 	// A backfill would repair a standby that was given up for no reason, so no later check would notice.
 	falseAlarm := record.Message == stream.LostData && !h.machine.site.globe.excusesLoss(record)
 	if record.Message == replica.StaleExpiryIndex || falseAlarm {

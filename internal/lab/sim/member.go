@@ -162,9 +162,6 @@ func (m *member) obey(reply controller.Reply) {
 		case order.Shed != nil && !p.site.unadvised:
 			p.site.tracef(p.machine, "may shed from r%d: %+v", order.Range, *order.Shed)
 			p.host.Order(order)
-		case order.AbsorbedBy != 0:
-			p.site.note(absorbedDiscarded, nil)
-			p.host.Order(order)
 		case order.DiscardBefore != 0:
 			p.site.tracef(p.machine, "must discard its learner of r%d", order.Range)
 			p.host.Order(order)
@@ -185,8 +182,6 @@ func kindOf(order cell.Order) Happening {
 	switch {
 	case order.Split != nil:
 		return splitOrdered
-	case order.MergeInto != 0:
-		return mergeOrdered
 	case order.Lead != 0:
 		return leadOrdered
 	case order.Repair:

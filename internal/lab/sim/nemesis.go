@@ -47,12 +47,7 @@ func unleash(s *site) *nemesis {
 	s.network.unruliness, s.ambush = s.settings.unruliness, n.spring
 	gap := pick(s.dice, 200*ms, 500*ms, time.Second)
 	n.often(gap, func() { n.strike(s.anyMachine()) })
-	moments := traps
-	if s.settings.policy.Merges {
-		moments = slices.Concat(traps, mergeTraps)
-		n.often(pick(s.dice, 20*ms, 100*ms), newMeddler(s).merge)
-	}
-	n.often(gap, func() { n.trap = pick(s.dice, moments...) })
+	n.often(gap, func() { n.trap = pick(s.dice, traps...) })
 	n.often(pick(s.dice, 100*ms, 400*ms, 2*time.Second), newMeddler(s).meddle)
 	n.often(500*ms, func() { n.backUp(s.anyMachine()) })
 	n.often(pick(s.dice, 300*ms, 5*time.Second), func() { s.anyMachine().flushStore() })

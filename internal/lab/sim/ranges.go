@@ -16,8 +16,6 @@ type ranges struct {
 	all  []*history // In order of birth.
 	byID map[cell.RangeID]*history
 
-	absorbed []*history // These have ended in merges, and are not among all.
-
 	// partners are the nodes that have ever voted together in a range of three.
 	partners map[[2]cell.NodeID]bool
 
@@ -110,7 +108,6 @@ func (rs *ranges) generation(m *machine, r cell.Range) {
 	if h.generations = append(h.generations, r); r.Generation > h.Generation {
 		h.Range = r
 	}
-	rs.followMerges(m, h, r)
 	if r.Joint() {
 		rs.site.note(votersSwapped, m)
 	}

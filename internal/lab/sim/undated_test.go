@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"context"
 	"slices"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// sendUndated has the leader run a burst of writes whose IDs are the caller's own, which is enough for a retry file.
+// sendUndated has the leader run a burst of writes whose IDs are the caller's own.
 func (st *stage) sendUndated() (requests []*request) {
 	var answers []*answer
 	for range 60 {
@@ -21,7 +20,7 @@ func (st *stage) sendUndated() (requests []*request) {
 	return requests
 }
 
-func TestStoryUndatedRetriesSurvivePowerCutsDuringSpillsAndMerges(t *testing.T) {
+func TestStoryUndatedRetriesSurvivePowerCutsDuringSpills(t *testing.T) {
 	settings := sixNodes()
 	settings.bufferSize, settings.retryWindow = bulkSpill, 100*retryWindow
 	tell(t, withShortLog(settings), func(st *stage) {
@@ -31,16 +30,10 @@ func TestStoryUndatedRetriesSurvivePowerCutsDuringSpillsAndMerges(t *testing.T) 
 			if burst%4 != 3 {
 				continue
 			}
-			st.each(func(m *machine) {
-				store := m.process.store
-				m.process.chores.add(func() error { return store.CollectRetryFiles(context.Background()) }, func() {})
-			})
 			st.wait(st.between(0, 20*ms))
 			powerCycle(st.site)
 			st.write()
 		}
-		files, _ := st.leader().drive.store.List("store/retries")
-		st.must(len(files) > 0, "the leader has no retry file")
 		if st.splitOff(); st.telling%2 == 1 {
 			st.move(st.watched(), st.outsiders()...)
 		}

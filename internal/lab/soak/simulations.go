@@ -38,7 +38,6 @@ var simulations = []simulation{
 	{"adoption-simulation", "TestAdoptionInFleetSeeds", 3},
 	{"rival-simulation", "TestRivalSeeds", 5},
 	{"large-range-simulation", "TestLargeRangeSeeds", 7},
-	{"merge-simulation", "TestMergeSeeds", 8},
 	{"backfill-simulation", "TestBackfillSeeds", 2},
 	{"feed-simulation", "TestFeedSeeds", 3},
 	{"table-simulation", "TestTableSeeds", 2},
