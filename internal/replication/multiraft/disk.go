@@ -33,15 +33,9 @@ type disk struct {
 	queue    []pendingUpdate
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
-<<<<<<< HEAD
 	mustTrim bool     // Some erased replica's log is in the way.
 	trimmed  []func() // See afterTrim.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	mustTrim bool // Some erased replica's log is in the way.
-=======
-	mustTrim bool   // Some erased replica's log is in the way.
-	extraLog uint64 // See snapshot.Sender.ExtraLog.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	extraLog uint64   // See snapshot.Sender.ExtraLog.
 
 	// An erased replica's log stays until the erasure is on disk: it may hold a
 	// split that is not. The value says whether the store shows the erasure yet.
@@ -126,14 +120,8 @@ func (d *disk) flush(keepLog bool) {
 	if d.spilling == replica.Never && d.store.SpillDue() {
 		d.spill(now)
 	}
-<<<<<<< HEAD
 	keepLog = keepLog || len(d.applied) == 0 // A store that was set aside may yet be taken back, and needs its log.
-	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
-=======
 	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched(d.extraLog)) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		d.trim()
 	}
 }
@@ -217,10 +205,6 @@ func (d *disk) finish(p pendingUpdate) {
 		delete(d.applied, u.State.Range.ID)
 	} else if u != nil {
 		d.applied[u.State.Range.ID] = u.State.Index
-	}
-	if u := p.update; u != nil && u.Absorbed != nil {
-		delete(d.applied, u.Absorbed.ID)
-		d.erased[u.Absorbed.ID] = true
 	}
 	p.then()
 }

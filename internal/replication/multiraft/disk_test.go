@@ -25,14 +25,11 @@ type scriptedNode struct {
 	now    time.Duration
 	writes int // How many the host has started.
 
-<<<<<<< HEAD
 	hasStoreAside bool
 	checkEvery    time.Duration
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	store      *store.Store
 	finishLast func() // It finishes the last write after all.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func newScriptedNode(t *testing.T) *scriptedNode {

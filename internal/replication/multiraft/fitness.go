@@ -107,14 +107,8 @@ func (h *Host) diskWaits() sickness.DiskWaits {
 	}
 	return sickness.DiskWaits{
 		Log:   waitSince(d.syncing),
-<<<<<<< HEAD
-		Store: max(read, waitSince(min(d.applying, d.spilling, d.behindSince()))),
+		Store: max(read, waitSince(min(d.applying, d.pressedSince(), d.behindSince()))),
 		Read:  read,
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		Store: waitSince(min(d.applying, d.spilling, d.behindSince())),
-=======
-		Store: waitSince(min(d.applying, d.pressedSince(), d.behindSince())),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 }
 

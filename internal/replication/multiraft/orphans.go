@@ -104,7 +104,7 @@ func (h *Host) eraseOrphan(s *seat) {
 	h.disk.erase(own, nil)
 	vacate := func() {
 		delete(h.roster.reserved, own.ID)
-		h.place(h.confirmed)
+		h.place(h.confirmedOwn)
 	}
 	h.disk.afterApplied(func() { h.disk.afterTrim(vacate) })
 }

@@ -32,16 +32,9 @@ type seat struct {
 	wake  time.Duration
 	shed  shedding
 
-<<<<<<< HEAD
 	checkpoint checkpointName // See checkpointID.
 	lostTable  cell.Table     // If it is an orphan.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	checkpoint checkpointName // See hasCheckpoint.
-=======
-	checkpoint checkpointName // See hasCheckpoint.
-	obstructs  bool           // See noteObstacles.
 	allowedBy  mapCheck       // See mapForbidsServing.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A forebear is a range whose replica this process has ended.

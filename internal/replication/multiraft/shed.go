@@ -57,7 +57,7 @@ func (h *Host) noteOfferedPart(offered *store.State) {
 			s = old.seat
 		}
 	}
-	if s == nil || !s.Range().Bounds.CanSplitAt(bounds.First) || s.WouldLose(offered) || s.Range().ShowsAbsorbed(offered.Range) {
+	if s == nil || !s.Range().Bounds.CanSplitAt(bounds.First) || s.WouldLose(offered) {
 		return
 	}
 	s.shed.parts = slices.DeleteFunc(s.shed.parts, func(p offeredPart) bool { return p.bounds.First == bounds.First })

@@ -72,7 +72,7 @@ func (h *Host) missedSplit(s *seat) bool {
 		return false
 	}
 	p, ok := h.confirmed.RangeAt(own.Bounds)
-	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last && own.Merged <= p.Generation // Or else the map lacks a merge.
+	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last
 }
 
 // missedMove reports whether the controller's map has a later generation than a replica, in the replica's trust epoch or

@@ -140,7 +140,7 @@ func (r *Replica) watchLeader() {
 		r.raft.ForgetLeader()
 	}
 	e, now := &r.election, r.now()
-	if !r.mayCampaign() || r.isStuck() {
+	if !r.mayCampaign() {
 		e.scheduled, e.tries = false, 0
 		if r.Yields() {
 			r.wakeBy(r.learner.Until)

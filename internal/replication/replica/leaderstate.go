@@ -51,10 +51,6 @@ type leaderState struct {
 
 	freezing freezing // See freeze.go.
 
-	// See merge.go.
-	sealing sealing
-	merging uint64 // The index of a merge that the evaluator does not have yet, or zero.
-
 	commits commitWatch // See space.go.
 
 	// Changes of shape and of leader; see reshape.go.

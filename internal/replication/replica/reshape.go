@@ -41,13 +41,9 @@ func (r *Replica) Order(order cell.Order) {
 	}
 }
 
-func (t *leaderState) mayReshape() bool {
-	return t.isBetweenChanges() && t.replica.state.Range.SealedFor == 0
-}
-
-// isBetweenChanges allows one change at a time, and none until a tick after the last,
+// mayReshape allows one change at a time, and none until a tick after the last,
 // by when the followers have applied it and can campaign.
-func (t *leaderState) isBetweenChanges() bool {
+func (t *leaderState) mayReshape() bool {
 	return t.eval != nil && t.successor == 0 && !t.needsBarrier() && t.storeHasOpening() && t.reshaping <= min(t.committed, t.replica.stored)
 }
 
