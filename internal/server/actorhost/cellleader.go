@@ -133,46 +133,6 @@ func (l *Host) openDirectory(t *actor.Task) (*directory.Directory, error) {
 
 func (l *Host) openSpanManager(t *actor.Task) (*spanmanager.Manager, error) {
 	c := l.config
-<<<<<<< HEAD
-	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
-}
-
-func (l *Host) openScheduler(t *actor.Task, spanManager *spanmanager.Manager) (*scheduler.Scheduler, error) {
-	c := l.config
-	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Revocations: c.Jobs.Revocations, Rand: c.Rand, Logger: c.Logger}
-	if !c.Alone {
-		config.ColdStart = !spanManager.Warm()
-		config.Waits = func() []fleet.Wait { return l.waits }
-		none := new(fleet.Map)
-		config.Fleet = func() *fleet.Map {
-			if l.serial == 0 {
-				return none // A saved map may be stale.
-			}
-			return l.fleet
-		}
-	}
-	return scheduler.Open(t, config)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
-}
-
-func (l *Host) openScheduler(t *actor.Task, spanManager *spanmanager.Manager) (*scheduler.Scheduler, error) {
-	c := l.config
-	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
-	if !c.Alone {
-		config.ColdStart = !spanManager.Warm()
-		config.Waits = func() []fleet.Wait { return l.waits }
-		none := new(fleet.Map)
-		config.Fleet = func() *fleet.Map {
-			if l.serial == 0 {
-				return none // A saved map may be stale.
-			}
-			return l.fleet
-		}
-	}
-	return scheduler.Open(t, config)
-=======
 	stored := func(serial uint64, m *fleet.Map) { l.learn(serial, l.fleet.Next(m)) }
 	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: stored})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }

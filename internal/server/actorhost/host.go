@@ -100,14 +100,11 @@ type Jobs struct {
 	Runner job.Runner
 	Cell   scheduler.Cell
 
-<<<<<<< HEAD
 	Revocations func(job string) int // See scheduler.Config.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	// These have an event run on the goroutine of the node's Schedulers or of its Host, in order, and then a Run. They do not wait.
 	PostToSchedulers func(event func(*Schedulers))
 	PostToHost       func(event func())
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A Host is not safe for concurrent use. Call Run after any other method.

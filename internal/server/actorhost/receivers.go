@@ -1,6 +1,7 @@
 package actorhost
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -21,6 +22,7 @@ type Receivers struct {
 	methods   actor.Methods
 	fleet     *fleet.Map // The last that was given to Follow, or else the saved one.
 	askForMap func()
+	started   time.Duration // When they first ran.
 }
 
 // NewReceivers returns Receivers that lead nothing. On a goroutine of their own, they need their own config.World and
@@ -31,6 +33,7 @@ func NewReceivers(config Config, askForMap func()) *Receivers {
 		r.set.Review()
 		r.shards.Review()
 	})
+	r.root.Go(func(t *actor.Task) { r.started = t.Now() })
 	r.set = stream.NewReceiverSet(r.root, stream.Config{
 		Cell: config.Cell, Interval: config.StreamInterval, Origin: config.Origin, Logger: config.Logger,
 		Rand:         config.Rand,
@@ -90,6 +93,7 @@ func (r *Receivers) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 		r.askForMap()
 		return kv.Result{Code: kv.NotHome}
 	}
+	asked := t.Wall()
 	fresh, err := stream.Fresh(t, *span.Standby, span.Epoch, cmd.Position(), cmd.MaxLag)
 	switch {
 	case err != nil:
@@ -100,7 +104,10 @@ func (r *Receivers) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	case cmd.MaxLag > 0 && fresh.Lag > cmd.MaxLag:
 		return kv.Failure(kv.Lagging, "the standby may be %v behind, and the reader allows %v", fresh.Lag.Round(time.Millisecond), cmd.MaxLag)
 	}
-	cmd.Vouched = true
+	cmd.Vouched, cmd.Seen = true, fresh.Watermark
+	if fresh.Lag != kv.LagUnknown {
+		cmd.Seen = max(cmd.Seen, asked.Add(-fresh.Lag))
+	}
 	result := t.Exec(r.config.Cell, cmd, actor.Timeout)
 	if result.Code.Outcome() != kv.Answered {
 		return result
@@ -111,6 +118,17 @@ func (r *Receivers) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	if result.Clock < fresh.Through {
 		return kv.Failure(kv.NoQuorum, "the standby has lost writes that it had copied")
 	}
+	if r.mayHaveShownExpired(t, fresh, result.Items) { // A client would take NoQuorum for a failure of the whole range.
+		return kv.Failure(kv.Lagging, "the standby has restarted or been replaced since a key's ttl passed, and has yet to hear from the home whether it was renewed")
+	}
 	result.Clock, result.Lag = max(result.Clock, fresh.Watermark), fresh.Lag
 	return result
+}
+
+// mayHaveShownExpired reports whether a read of an earlier standby, or from before this process started, may have found one
+// of some items expired. No watermark covers that, and the range's own record of it goes back with its disks.
+// See journal/5303-an-expired-key-returned-at-a-restored-standby.md.
+func (r *Receivers) mayHaveShownExpired(t *actor.Task, fresh stream.Freshness, items []kv.Item) bool {
+	shown := max(min(fresh.ShownExpired, t.Wall()), t.Wall().Add(r.started-t.Now()))
+	return slices.ContainsFunc(items, func(item kv.Item) bool { return item.Expires != 0 && item.Expires <= shown })
 }

@@ -119,7 +119,10 @@ func (s *Schedulers) openAgents(t *actor.Task, c *cellLeader, coldStart bool) er
 
 func (s *Schedulers) openScheduler(t *actor.Task, coldStart bool) (*scheduler.Scheduler, error) {
 	c := s.config
-	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger, ColdStart: coldStart}
+	config := scheduler.Config{
+		Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Revocations: c.Jobs.Revocations, Rand: c.Rand, Logger: c.Logger,
+		ColdStart: coldStart,
+	}
 	if !c.Alone {
 		config.Waits = func() []fleet.Wait { return s.waits }
 		config.Fleet = func() *fleet.Map { return s.fleet }

@@ -19,12 +19,8 @@ type fleetView struct {
 	own      string // The cell that asked.
 	cells    map[string]cellAnswer
 
-<<<<<<< HEAD
-	fellSilent []string // Homes with a short lag, from which no standby has heard since the status began.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+	fellSilent   []string // Homes with a short lag, from which no standby has heard since the status began.
 	closedShards []adminapi.ShardStatus
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A silent cell's status is the last that it gave, if any.

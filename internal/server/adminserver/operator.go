@@ -142,16 +142,10 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 		adminapi.MethodSpans.Serve(d.spans),
 		adminapi.MethodFailover.Serve(d.failover),
 		adminapi.MethodSalvage.Serve(d.salvage),
-<<<<<<< HEAD
-		adminapi.MethodDrainCell.Serve(d.drainCell),
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
-=======
 		adminapi.MethodReopen.Serve(d.reopen),
 		adminapi.MethodPolicy.Serve(d.setPolicy),
 		relay(d, adminapi.MethodShowPolicy, directory.MethodShowPolicy),
-		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		adminapi.MethodDrainCell.Serve(d.drainCell),
 		relay(d, adminapi.MethodFailback, directory.MethodFailback),
 		relay(d, adminapi.MethodAdopt, directory.MethodAdopt),
 		adminapi.MethodForget.Serve(d.forget),

@@ -99,3 +99,18 @@ func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminap
 		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})
 	return none, err
 }
+
+// checkNotRestoring guards the drop of a table. A restore knows its tables only by name, so it would go on to fill a later one.
+func (d *Server) checkNotRestoring(ctx context.Context, table string) error {
+	ctx, cancel := context.WithTimeout(ctx, createTimeout)
+	defer cancel()
+	held, err := d.readRestores(ctx)
+	if err != nil {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "cannot tell whether table %s is being restored: %v", table, err)
+	}
+	if backup.MayFill(held.Backup, table) {
+		return adminapi.Errorf(adminapi.Refused, backup.CodeRestoring, "the restore of backup %s has not finished", held.Backup).
+			Advise("Finish it, or stop its command and run `cellstone backup abandon`.")
+	}
+	return nil
+}

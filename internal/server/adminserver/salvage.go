@@ -59,14 +59,8 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 
 func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedWrite) {
 	for _, w := range writes {
-<<<<<<< HEAD
-		dropped := adminapi.DroppedWrite{
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		described = append(described, adminapi.DroppedWrite{
-=======
 		w.Table, w.Key = sharedtable.Unwrap(w.Table, w.Key)
-		described = append(described, adminapi.DroppedWrite{
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		dropped := adminapi.DroppedWrite{
 			Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch),
 		}
 		if w.Expires != 0 {

@@ -86,12 +86,8 @@ func (d *Server) fleetView(ctx context.Context) *fleetView {
 	for _, named := range c.Map.Cells {
 		ask(named.Name)
 	}
-<<<<<<< HEAD
 	conclude := d.lookAgain(ctx, p, c)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	c.closedShards = d.closedShards(ctx, c.Map)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	asking.Wait()
 	conclude()
 	return c

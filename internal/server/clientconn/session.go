@@ -60,14 +60,11 @@ type Node interface {
 	// Frames returns the memory for arriving frames that all the node's sessions share.
 	Frames() *FrameMemory
 
-<<<<<<< HEAD
 	// AgreedTime returns the cell time, or zero until clocks have agreed on it.
 	AgreedTime() kv.Timestamp
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	// ResolveAlias is fleet.Aliases.Resolve, by the node's map.
 	ResolveAlias(alias keyspace.TableID, p keyspace.Position) (table fleet.Resolved, groupCopy keyspace.TableID, found bool)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// Locate asks other nodes, or holds a question, only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)

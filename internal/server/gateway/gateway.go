@@ -86,13 +86,7 @@ func Reflection() map[string]http.Handler {
 // guard wraps every call.
 func guard(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-<<<<<<< HEAD
-		if err := cmp.Or(rejectUndecodable(req.Any()), rejectUnknownFields(req.Any())); err != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if err := rejectUnknownFields(req.Any()); err != nil {
-=======
-		if err := rejectUnknownFields(req.Any().(proto.Message).ProtoReflect()); err != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		if err := cmp.Or(rejectUndecodable(req.Any()), rejectUnknownFields(req.Any().(proto.Message).ProtoReflect())); err != nil {
 			return nil, toStatus(err)
 		}
 		if req.HTTPMethod() == http.MethodPost && len(req.Peer().Query) > 0 {

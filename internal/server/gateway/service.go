@@ -66,7 +66,7 @@ func noRoomForReply(res *client.Result, wrote bool) error {
 	if !wrote {
 		return errNoRoom
 	}
-	return replyDropped(txn.RequestId)
+	return replyDropped(res.RequestID())
 }
 
 // replyDropped is the error of a write that has taken effect, but whose reply does not fit.
@@ -74,13 +74,7 @@ func replyDropped(requestID string) error {
 	failure := *errNoRoom
 	failure.Outcome = client.ErrUnknown
 	failure.Message = "this node has no room for the reply"
-<<<<<<< HEAD
-	failure.RequestID = res.RequestID()
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	failure.RequestID = txn.RequestId
-=======
 	failure.RequestID = requestID
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	return &failure
 }
 

@@ -60,18 +60,12 @@ func (t *translator) scan(req *pb.ScanRequest) (prefix string, opts []client.Opt
 	if req.Limit != 0 {
 		opts = append(opts, client.Limit(int(req.Limit)))
 	}
-<<<<<<< HEAD
-	return t.either("prefix", req.Prefix, req.PrefixBytes), opts
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return client.Scan(t.either("prefix", req.Prefix, req.PrefixBytes), opts...)
-=======
 	if req.All {
 		opts = append(opts, client.AcrossTags(client.Cursor(req.Cursor)))
 	} else if req.Cursor != "" {
 		t.fail("only a scan with all takes a cursor")
 	}
-	return client.Scan(t.either("prefix", req.Prefix, req.PrefixBytes), opts...)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	return t.either("prefix", req.Prefix, req.PrefixBytes), opts
 }
 
 func (t *translator) steps(ops []*pb.Op) (steps []client.Op) {

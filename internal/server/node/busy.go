@@ -1,18 +1,6 @@
 package node
 
 import (
-<<<<<<< HEAD
-	"runtime"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	"fmt"
-	"os"
-	"runtime"
-	"strings"
-=======
-	"fmt"
-	"os"
-	"strings"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"sync"
 	"time"
 

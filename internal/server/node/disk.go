@@ -62,23 +62,7 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 	if err != nil {
 		return nil, nil, err
 	}
-<<<<<<< HEAD
 	s, err := store.Open(storeOptions(fs, cfg, failed))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	s, err := store.Open(store.Options{
-		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CompactionFloor: cfg.storeFloor(), FilterFileFloor: cfg.filterFileFloor(),
-		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
-		FetchMemory: int(cfg.fetchMemory()),
-	})
-=======
-	s, err := store.Open(store.Options{
-		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CompactionFloor: cfg.storeFloor(),
-		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
-		FetchMemory: int(cfg.fetchMemory()),
-	})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
@@ -88,8 +72,8 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 func storeOptions(fs vfs.FS, cfg Config, failed func(error)) store.Options {
 	return store.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CompactionFloor: cfg.storeFloor(), FilterFileFloor: cfg.filterFileFloor(),
-		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
+		CompactionFloor: cfg.storeFloor(),
+		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
 		FetchMemory: int(cfg.fetchMemory()),
 	}
 }

@@ -41,14 +41,14 @@ func (l *loop) enqueue(ctx context.Context, batch requestBatch) {
 	}
 }
 
-// takeRequests gives the host the requests that are waiting, if a round is due.
-func (l *loop) takeRequests(now celltime.Reading) {
+// takeRequests gives the host the requests that were queued before the turn read its clocks, if a round is due.
+func (l *loop) takeRequests(now celltime.Reading, queued int) {
 	in := &l.intake
-	if len(l.requests) < cap(l.requests) && !(l.hasReadClients(now.Mono) && in.pacer.Due(now.Mono, int(in.waiting.Load()))) {
+	if queued < cap(l.requests) && !(l.hasReadClients(now.Mono, queued) && in.pacer.Due(now.Mono, int(in.waiting.Load()))) {
 		return
 	}
 	taken, routine := 0, 0
-	for range len(l.requests) {
+	for range queued {
 		requests := (<-l.requests).take()
 		for i := range requests {
 			if isRoutine(&requests[i].Command) {
@@ -70,15 +70,15 @@ func (l *loop) takeRequests(now celltime.Reading) {
 	}
 }
 
-// hasReadClients reports whether the requests that were in the sockets when the pacer's time came are in the queue.
-func (l *loop) hasReadClients(now time.Duration) bool {
+// hasReadClients reports whether the requests that were in the sockets when the pacer's time came are among the queued ones.
+func (l *loop) hasReadClients(now time.Duration, queued int) bool {
 	in := &l.intake
 	if in.holding && in.decodeUntil == 0 && now >= in.pacer.Next() {
 		in.decodeUntil = now + maxDecodeWait
 		l.poller.ReleaseClients()
 		l.wokeOthers = l.wokeOthers || l.poller.HasPending()
 	}
-	if now < in.decodeUntil && l.poller.HasPending() {
+	if now < in.decodeUntil && (l.poller.HasPending() || len(l.requests) > queued) {
 		return false
 	}
 	in.decodeUntil = 0

@@ -74,24 +74,12 @@ func (d sessionNode) Locate(ctx context.Context, q wire.Locate, mayWait bool) (w
 	}
 	m := d.member.Map()
 	routes.CellID, routes.Cell = m.CellID, m.Name
-<<<<<<< HEAD
 	if q.AsksForContacts() {
 		routes.Cells = d.contacts(m)
 	}
-	for _, bounds := range held {
-		for _, lead := range freshest(m, bounds, d.plane.leads(bounds)) {
-			routes.Ranges = append(routes.Ranges, route(m, lead))
-		}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for _, bounds := range held {
-		for _, lead := range freshest(m, bounds, d.plane.leads(bounds)) {
-			routes.Ranges = append(routes.Ranges, route(m, lead))
-		}
-=======
 	d.plane.routes.Fill(ctx, &routes, d, &q, held, mayWait)
 	if shared.Name != "" {
 		useAliases(&routes, shared)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	return routes, cmp.Or(ctx.Err(), d.plane.ctx.Err())
 }

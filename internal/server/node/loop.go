@@ -112,17 +112,9 @@ func (l *loop) run() {
 	}
 }
 
-<<<<<<< HEAD
-// turn takes what woke the loop, and all else that had arrived by then.
-func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
-	queued := len(l.requests) // First, or a request could be judged by a time from before it was sent.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// turn takes what woke the loop, and all else that had arrived by then.
-func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
-=======
 // turn takes all that has arrived, and returns when the next turn is due.
 func (l *loop) turn() (wake time.Duration) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	queued := len(l.requests) // First, or a request could be judged by a time from before it was sent.
 	began := l.readClocks()
 	defer func() { l.iterations.Note(l.uptime.read() - began.Mono) }()
 	defer trace.StartRegion(l.ctx, "iteration").End() // An execution trace then shows what a long one waited for.
@@ -134,25 +126,7 @@ func (l *loop) turn() (wake time.Duration) {
 	for range len(l.cpuProbe.samples) {
 		l.host.NoteCPU(<-l.cpuProbe.samples)
 	}
-<<<<<<< HEAD
-	if began.Mono >= l.nextIntake {
-		taken := l.submit(requests)
-		for range queued {
-			taken += l.submit(<-l.requests)
-		}
-		l.nextIntake = began.Mono + l.gate.Gather(taken)
-	}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if began.Mono >= l.nextIntake {
-		taken := l.submit(requests)
-		for range len(l.requests) {
-			taken += l.submit(<-l.requests)
-		}
-		l.nextIntake = began.Mono + l.gate.Gather(taken)
-	}
-=======
-	l.takeRequests(began)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	l.takeRequests(began, queued)
 	wake = l.host.End()
 	for _, f := range l.afterTurn {
 		f()
@@ -169,8 +143,11 @@ func (l *loop) runEvents() {
 }
 
 // post has f run in a turn, unless the node stops first.
-func (l *loop) post(f func()) {
-	put(l.ctx, l, l.events, f)
+func (l *loop) post(f func()) { l.postWithin(l.ctx, f) }
+
+// postWithin is post, but drops f if ctx ends while the queue is full.
+func (l *loop) postWithin(ctx context.Context, f func()) {
+	put(ctx, l, l.events, f)
 	l.poller.Wake()
 }
 
@@ -213,8 +190,7 @@ func await[T any](ctx context.Context, l *loop, answer <-chan T) (v T, err error
 // ask runs f in a turn and returns its answer.
 func ask[T any](ctx context.Context, l *loop, f func(*multiraft.Host) T) (T, error) {
 	answer := make(chan T, 1)
-	put(ctx, l, l.events, func() { answer <- f(l.host) })
-	l.poller.Wake()
+	l.postWithin(ctx, func() { answer <- f(l.host) })
 	return await(ctx, l, answer)
 }
 

@@ -121,15 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 	plane.expiry, plane.renewalIsOverdue = listeners.credentialManager.Expiry, listeners.credentialManager.RenewalIsOverdue
 	listeners.openRedis()
 
-<<<<<<< HEAD
-	var parts sync.WaitGroup
 	plane.fleet = newActorLoop(plane, member, listeners.credentialManager)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	var parts sync.WaitGroup
-	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
-=======
-	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	plane.fleet.auditLog = listeners.events
 	parts.Go(plane.fleet.run)
 	parts.Go(func() { end(serve(life, listener, listeners)) })

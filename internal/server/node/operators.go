@@ -19,17 +19,9 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *rangeclient.Client
 	listener := adminserver.New(adminserver.Config{
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
-<<<<<<< HEAD
-		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member,
+		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member, PinImage: d.pinImage,
 		ShutOutCell: d.credentialManager.ShutOutCell,
 		Do:          func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member,
-		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
-=======
-		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member, PinImage: d.pinImage,
-		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		Transfer: func(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result {
 			return carrier.Transfer(ctx, cell, cmd, timeout)
 		},

@@ -14,17 +14,9 @@ import (
 func (d *listeners) openRedis() {
 	d.redis = redis.New(redis.Config{
 		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
-<<<<<<< HEAD
-		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic,
+		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic, Calls: d.plane.poller,
 		CloseClient: func(token string) { d.forwarders.closeClient(token) },
 		ClientFor:   func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic,
-		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
-=======
-		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic, Calls: d.plane.poller,
-		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	})
 }
 

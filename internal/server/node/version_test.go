@@ -28,13 +28,7 @@ func TestAHelloFromANodeOfAnotherVersionIsRejected(t *testing.T) {
 		{Purpose: wire.ForAgent, RelayTo: n.addr},
 		{Purpose: wire.ForAgent, RelayTo: n.addr, Tunnel: true},
 	} {
-<<<<<<< HEAD
-		for _, version := range []int{releasedVersion, wire.NodeVersion - 1, wire.NodeVersion + 1} {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		for _, version := range []int{releasedVersion, wire.NodeVersion + 1} {
-=======
-		for _, version := range []int{releasedVersion, int(release.Newest) + 1} {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		for _, version := range []int{releasedVersion, 12, 13, int(release.Newest) + 1} {
 			hello.Version, hello.Token = version, nodeSecret
 			if code := n.knock(t, opening(hello)); code != wire.RejectVersion {
 				t.Errorf("%+v got %q", hello, code)
