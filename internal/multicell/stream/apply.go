@@ -278,42 +278,9 @@ func encodePart(shipments []*parsed, bounds keyspace.Bounds) (p part, rest []*pa
 	for ; len(shipments) > 0; shipments = shipments[1:] {
 		s := shipments[0]
 		within := keyspace.Bounds{Table: bounds.Table, First: max(bounds.First, s.bounds.First), Last: min(bounds.Last, s.bounds.Last)}
-<<<<<<< HEAD
-		share.Meta = eval.Meta{Clock: s.Meta.Clock, Time: s.Meta.Clock, Window: eval.Window{Forgotten: s.Meta.Window.Forgotten}}
-		share.Meta.Span.LastWrite = s.Meta.LastJobChange(bounds.Table)
-		share.Changes, share.Retries = share.Changes[:0], share.Retries[:0]
-		for _, c := range s.Changes {
-			if !c.Superseded && within.Contains(within.Table, c.Position) {
-				share.Changes = append(share.Changes, c)
-			}
-		}
-		for _, retry := range s.Retries {
-			if within.Contains(within.Table, retry.Position) {
-				share.Retries = append(share.Retries, retry)
-			}
-		}
-		// Even an empty page says which request IDs its home has forgotten.
-		if !s.page && len(share.Changes)+len(share.Retries) == 0 {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		share.Meta = eval.Meta{Clock: s.Meta.Clock, Time: s.Meta.Clock, Window: eval.Window{Forgotten: s.Meta.Window.Forgotten}}
-		share.Changes, share.Retries = share.Changes[:0], share.Retries[:0]
-		for _, c := range s.Changes {
-			if !c.Superseded && within.Contains(within.Table, c.Position) {
-				share.Changes = append(share.Changes, c)
-			}
-		}
-		for _, retry := range s.Retries {
-			if within.Contains(within.Table, retry.Position) {
-				share.Retries = append(share.Retries, retry)
-			}
-		}
-		// Even an empty page says which request IDs its home has forgotten.
-		if !s.page && len(share.Changes)+len(share.Retries) == 0 {
-=======
 		effects := s.effects
 		switch {
 		case !s.page && (s.lowest > s.highest || s.lowest > within.Last || s.highest < within.First):
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			continue
 		case s.lowest < within.First || s.highest > within.Last:
 			_ = share.Parse(s.effects) // It has been parsed before.

@@ -22,13 +22,9 @@ const (
 	methodVerify  = "verify"
 	methodCompare = "compare"
 	methodReopen  = "reopen"
-<<<<<<< HEAD
 	methodShipped = "shipped"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	methodWork    = "work"
 	methodWatch   = "watch"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	methodCheckHistory = "check-seen-writes"
 )
@@ -48,7 +44,7 @@ func (d *ReceiverSet) Methods() actor.Methods {
 		methodVerify:  withMap(d, d.verify),
 		methodCompare: actor.Typed(d.compare),
 		methodReopen:  actor.Typed(d.reopen),
-		methodShipped: actor.Typed(d.shipped),
+		methodShipped: withMap(d, d.shipped),
 
 		methodCheckHistory: withMap(d, d.checkHistory),
 	}
@@ -119,18 +115,12 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 			reported := fleet.MemberReport{
 				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: share, TimeLeft: left, Lost: p.Lost,
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
-<<<<<<< HEAD
-				CountedIn: r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First).countedIn(),
-			})
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-			})
-=======
+				CountedIn: m.countedIn(),
 			}
 			if m != nil {
 				reported.Audited = m.audited
 			}
 			report.Members = append(report.Members, reported)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 		return report, nil
 	})
@@ -152,14 +142,13 @@ func (d *ReceiverSet) release(t *actor.Task, req request) ([]End, error) {
 }
 
 // Shipped returns what the ranges of a copy that a failover is promoting had applied. Its stream must have released it.
-func Shipped(t *actor.Task, s fleet.Span, r fleet.RetiredCopy, serial uint64, m *fleet.Map) ([]eval.Shipped, error) {
+func Shipped(t *actor.Task, s fleet.Span, r fleet.RetiredCopy, serial uint64) ([]eval.Shipped, error) {
 	promoted := r.NewHome
-	req := request{Stream: promoted.Stream, Serial: serial, Map: m, Copy: promoted.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last}
+	req := request{Stream: promoted.Stream, Serial: serial, Copy: promoted.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last}
 	return actor.Call[[]eval.Shipped](t, Address(promoted.Cell, promoted.Stream), methodShipped, req, actor.Timeout)
 }
 
 func (d *ReceiverSet) shipped(t *actor.Task, req request) ([]eval.Shipped, error) {
-	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (all []eval.Shipped, _ error) {
 		for _, rc := range r.receipts.within(req.Epoch, keyspace.Bounds{Table: req.Copy, First: req.Position, Last: req.Last}) {
 			all = append(all, eval.Shipped{Bounds: rc.bounds, Number: rc.number})

@@ -142,25 +142,11 @@ func (r *receiver) forgetFormerMembers(followed uint64) {
 	current := func(epoch fleet.Epoch, bounds keyspace.Bounds) bool {
 		return slices.ContainsFunc(r.members, func(m *member) bool { return m.Epoch == epoch && m.Bounds.Overlaps(bounds) })
 	}
-<<<<<<< HEAD
 	former := func(rc receipt) bool {
 		return !current(rc.epoch, rc.bounds) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
 	}
-	r.receipts = slices.DeleteFunc(r.receipts, former)
-	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, former)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
-	r.receipts = slices.DeleteFunc(r.receipts, former)
-	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, func(rc receipt) bool {
-		return former(rc) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
-	})
-=======
-	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
 	r.receipts.forget(former)
-	r.landmarks.byRange.forget(func(rc receipt) bool {
-		return former(rc) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
-	})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	r.landmarks.byRange.forget(former)
 	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
 }
 
@@ -248,11 +234,16 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, p *eval.Pull, answ
 			found.Unseen = earlier(found.Unseen, r.firstSkipped(m.Epoch, found.Bounds, &tail.Tail))
 		}
 	}
+	r.noteDifference(found)
+	return false
+}
+
+// noteDifference is noteLoss for a loss that a comparison may have found, whether the receiver made it or a worker did.
+func (r *receiver) noteDifference(found loss) {
 	r.noteLoss(found)
 	if found.Kind == homeWentBack && r.broken {
 		r.doubtIncomingCopies()
 	}
-	return false
 }
 
 // doubtIncomingCopies counts every incoming copy as ahead of a home that has gone back anywhere. The stream is broken, so they

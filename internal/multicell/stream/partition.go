@@ -237,7 +237,7 @@ func (r *receiver) keepPolling(t *actor.Task, m *member, p *partition) {
 
 func (r *receiver) hearWorker(t *actor.Task, m *member, p *partition, news *workerNews) {
 	for _, found := range news.Losses {
-		r.noteLoss(found)
+		r.noteDifference(found)
 	}
 	if news.Broken {
 		r.lose(m)
@@ -255,6 +255,9 @@ func (r *receiver) hearWorker(t *actor.Task, m *member, p *partition, news *work
 	}
 	p.ranges, p.all.closed = max(p.ranges, news.Ranges), max(p.all.closed, news.Closed)
 	r.need, r.highest = max(r.need, news.Need), max(r.highest, news.Highest)
+	if news.Served != nil {
+		p.all.served = p.all.served.orLater(*news.Served)
+	}
 	if news.Fresh != nil && (!p.all.fresh.known || *news.Fresh > p.all.fresh.at) {
 		p.all.fresh = moment{at: *news.Fresh, known: true}
 		r.refresh()

@@ -23,7 +23,8 @@ type worker struct {
 	task   *actor.Task
 
 	polledAt    time.Duration
-	clock       clockLog
+	clock       clockLog       // For its fresh.
+	servedClock clockLog       // For its member's served, which may be earlier.
 	streamFresh moment         // The coordinator's fresh.
 	epochSum    fleet.EpochSum // The highest in any answer. Only the coordinator can tell if that is known.
 	unfit       bool
@@ -93,8 +94,9 @@ type commitment struct {
 // workerNews answer every workerRequest.
 type workerNews struct {
 	Now      time.Duration  `json:"now_ns"`
-	Fresh    *time.Duration `json:"fresh_ns,omitempty"` // On the coordinator's clock.
-	Closed   kv.Timestamp   `json:"closed"`             // What it has received up to here makes one segment at most.
+	Fresh    *time.Duration `json:"fresh_ns,omitempty"`  // On the coordinator's clock.
+	Served   *time.Duration `json:"served_ns,omitempty"` // Likewise. See vouched.go.
+	Closed   kv.Timestamp   `json:"closed"`              // What it has received up to here makes one segment at most.
 	Need     kv.Timestamp   `json:"need"`
 	Highest  kv.Timestamp   `json:"highest"`
 	EpochSum fleet.EpochSum `json:"epoch_sum"`
@@ -138,6 +140,7 @@ func (d *ReceiverSet) serveWorker(t *actor.Task, req workerRequest) (news worker
 		return news, errNoWorker
 	}
 	w.clock.hear(req.Now, t.Now())
+	w.servedClock.hear(req.Now, t.Now())
 	err = errNoWorker
 	t.Until(actor.Forever, w.task.Go(func(t *actor.Task) { err = w.serve(t, &req, &news) }).Ended)
 	w.describe(t, &news)
@@ -200,6 +203,7 @@ func (w *worker) serve(t *actor.Task, req *workerRequest, news *workerNews) erro
 
 func (w *worker) describe(t *actor.Task, news *workerNews) {
 	news.Now, news.Fresh = t.Now(), w.clock.translate(w.fresh).encode()
+	news.Served = w.servedClock.translate(w.member.lastServed()).encode()
 	news.Need, news.Highest, news.EpochSum, news.Ranges = w.need, w.highest, w.epochSum, w.member.ranges()
 	if closed, ok := w.closed(); ok {
 		news.Closed = fit(w.members, closed, w.segmentLimit())

@@ -12,16 +12,22 @@ import (
 // home. The old one still answers pulls, but it is frozen or has lost its lease. So a reader's lag counts from no later than
 // the last moment at which the whole home was serving. See journal/5044-a-frozen-home-vouched-for-its-standby.md.
 
-// noteServing takes the word of a feed's range that it was serving when a pull had been sent.
-func (m *member) noteServing(f *feed, askedAt time.Duration) {
-	f.served = f.served.orLater(askedAt)
-	for _, other := range m.feeds {
-		if !other.served.known {
-			return
-		}
-		askedAt = min(askedAt, other.served.at)
+// lastServed returns the last moment at which the whole of the member's home is known to have been serving. A source's
+// served is when the last pull was sent that found all its ranges so.
+func (m *member) lastServed() moment {
+	whole := moment{at: actor.Forever, known: m.ranges() > 0}
+	for f := range m.sources {
+		whole = whole.orEarlier(f.served)
 	}
-	m.served = m.served.orLater(askedAt)
+	if whole.known {
+		m.served = m.served.orLater(whole.at)
+	}
+	return m.served
+}
+
+// orEarlier is unknown if either moment is.
+func (m moment) orEarlier(other moment) moment {
+	return moment{at: min(m.at, other.at), known: m.known && other.known}
 }
 
 func (m moment) orLater(at time.Duration) moment {
@@ -33,7 +39,7 @@ func (m moment) orLater(at time.Duration) moment {
 
 // lagForReaders bounds the age of any acknowledged write that a ready member lacks, in whichever epoch.
 func (r *receiver) lagForReaders(t *actor.Task, m *member) time.Duration {
-	if m == nil || !m.served.known || !r.fresh.known {
+	if m == nil || !m.lastServed().known || !r.fresh.known {
 		return kv.LagUnknown
 	}
 	return t.AgeOf(min(r.fresh.at, m.served.at))
@@ -42,7 +48,7 @@ func (r *receiver) lagForReaders(t *actor.Task, m *member) time.Duration {
 // markServed sets progress.Unvouched, for a head whose marks stand for a moment.
 func (m *member) markServed(t *actor.Task, marked time.Duration) {
 	m.Unvouched = kv.LagUnknown
-	if m.served.known {
+	if m.lastServed().known {
 		m.Unvouched = max(0, t.AgeOf(m.served.at)-t.AgeOf(marked))
 	}
 }

@@ -116,6 +116,7 @@ func (r *receiver) watchIfQuiet(m *member, f *feed) {
 	w.feeds[f.number], w.present = f, append(w.present, f)
 	w.pending = append(w.pending, watchedRange{
 		bounds: f.bounds, leadership: f.leadership, landmarks: r.landmarks.of(m, f.bounds.First), last: f.last, closed: f.closed, time: f.time,
+		countedIn: f.countedIn,
 	})
 }
 
@@ -189,9 +190,15 @@ func (r *receiver) hearWatch(m *member, w *watch, reply *watchReply, askedAt, no
 	}
 	all.closed, r.highest = answer.To, max(r.highest, answer.To)
 	all.fresh = moment{at: askedAt, known: true}
+	if reply.Serving {
+		all.served = all.served.orLater(askedAt)
+	}
 	w.present = slices.DeleteFunc(w.present, func(f *feed) bool {
 		if f.number >= w.covered {
 			return false
+		}
+		if reply.Serving {
+			f.served = f.served.orLater(askedAt)
 		}
 		f.closed = max(f.closed, all.closed)
 		f.note(sample{askedAt, f.last})
@@ -199,6 +206,7 @@ func (r *receiver) hearWatch(m *member, w *watch, reply *watchReply, askedAt, no
 			f.confirm(m.applied.Through)
 		}
 		if f.aside = len(f.waiting) == 0 && len(f.samples) == 0; f.aside {
+			all.served = all.served.orEarlier(f.served)
 			w.aside++
 		}
 		return f.aside
@@ -210,7 +218,7 @@ func (r *receiver) hearWatch(m *member, w *watch, reply *watchReply, askedAt, no
 func (m *member) takeBack(f *feed) {
 	w := f.watch
 	if f.aside {
-		f.closed, f.fresh = max(f.closed, w.all.closed, m.Through), w.all.fresh
+		f.closed, f.fresh, f.served = max(f.closed, w.all.closed, m.Through), w.all.fresh, w.all.served
 		m.feeds = append(m.feeds, f)
 		w.aside--
 	} else {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -45,7 +46,7 @@ type watchRequest struct {
 }
 
 // A watchReply is about every range with a number below Added that has not been returned. Each has answered a pull since
-// the request came, with the leader, the bounds and the last entry that it was added with.
+// the request came, with the leader, the bounds, the last entry and the CountedIn that it was added with.
 type watchReply struct {
 	Run         uint64          `json:"run"` // Random. The first requests can begin a watcher on more than one node.
 	Added       int             `json:"added"`
@@ -54,6 +55,8 @@ type watchReply struct {
 
 	// Of their answers, Pulled has the least To and Time, and the greatest EpochSum.
 	Pulled eval.Pulled `json:"pulled"`
+
+	Serving bool `json:"serving,omitempty"` // Every answer had kv.Result.Serving.
 }
 
 type returnedRange struct {
@@ -73,6 +76,7 @@ type watchedRange struct {
 	last       kv.Timestamp
 	closed     kv.Timestamp
 	time       kv.Timestamp
+	countedIn  fleet.Revision
 
 	// The watcher adds these.
 	number   int
@@ -91,6 +95,7 @@ func (w *watchedRange) stamps() []*kv.Timestamp {
 
 func (w *watchedRange) append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendWord(codec.AppendWord(b, w.bounds.First), w.bounds.Last), w.leadership)
+	b = codec.AppendUint(b, w.countedIn)
 	var previous kv.Timestamp
 	for _, stamp := range w.stamps() {
 		b, previous = codec.AppendInt(b, *stamp-previous), *stamp
@@ -100,7 +105,7 @@ func (w *watchedRange) append(b []byte) []byte {
 
 func readWatchedRange(in *codec.Reader, table keyspace.TableID) *watchedRange {
 	w := &watchedRange{bounds: keyspace.Bounds{Table: table, First: keyspace.Position(in.Word()), Last: keyspace.Position(in.Word())}}
-	w.leadership = time.Duration(in.Int())
+	w.leadership, w.countedIn = time.Duration(in.Int()), fleet.Revision(in.Uint())
 	var previous kv.Timestamp
 	for _, stamp := range w.stamps() {
 		previous += kv.Timestamp(in.Int())
@@ -144,9 +149,10 @@ func (d *ReceiverSet) serveWatch(t *actor.Task, req watchRequest) (watchReply, e
 	}
 	w.ranges = slices.DeleteFunc(w.ranges, func(r *watchedRange) bool { return r.returned })
 
-	reply := watchReply{Run: w.run, Added: w.added, Pulled: eval.Pulled{To: kv.MaxTimestamp, Time: kv.MaxTimestamp}}
+	reply := watchReply{Run: w.run, Added: w.added, Serving: true, Pulled: eval.Pulled{To: kv.MaxTimestamp, Time: kv.MaxTimestamp}}
 	actor.Each(t, w.ranges, func(t *actor.Task, r *watchedRange) {
-		if answer, usual := r.pull(t, d.config.Cell, &req); usual && answer.Last == r.last {
+		if answer, serving, usual := r.pull(t, d.config.Cell, &req); usual && answer.Last == r.last {
+			reply.Serving = reply.Serving && serving
 			all := &reply.Pulled
 			all.To, all.Time, all.EpochSum = min(all.To, answer.To), min(all.Time, answer.Time), max(all.EpochSum, answer.EpochSum)
 		} else if !r.returned {
@@ -164,7 +170,7 @@ func (d *ReceiverSet) serveWatch(t *actor.Task, req watchRequest) (watchReply, e
 }
 
 // pull reports whether the range's answer has no news, other than its entries and how far it has closed.
-func (r *watchedRange) pull(t *actor.Task, cell string, req *watchRequest) (answer eval.Pulled, usual bool) {
+func (r *watchedRange) pull(t *actor.Task, cell string, req *watchRequest) (answer eval.Pulled, serving, usual bool) {
 	p := req.Pull
 	p.Bounds, p.Leadership, p.Landmarks, p.After = r.bounds, r.leadership, r.landmarks, r.closed
 	if r.number < req.FirstAdded {
@@ -173,13 +179,14 @@ func (r *watchedRange) pull(t *actor.Task, cell string, req *watchRequest) (answ
 	if i := slices.IndexFunc(r.times, func(at roundTime) bool { return at.round == req.ConfirmedRound }); i >= 0 {
 		p.Confirmed = r.times[i].time.Add(req.ConfirmedOffset)
 	}
-	_, err := eval.ParseAnswer(t.Exec(cell, eval.Control{Pull: &p}.Command(p.Bounds, nil), watchTimeout), &answer)
+	result := t.Exec(cell, eval.Control{Pull: &p}.Command(p.Bounds, nil), watchTimeout)
+	_, err := eval.ParseAnswer(result, &answer)
 	usable := err == nil && answer.Ready && !answer.Lost && !answer.Ahead && !answer.Uncompared && answer.Copied <= req.Through
-	if !usable || answer.Bounds != r.bounds || answer.Leadership != r.leadership || answer.Frozen != 0 {
-		return answer, false
+	if !usable || answer.Bounds != r.bounds || answer.Leadership != r.leadership || answer.Frozen != 0 || answer.CountedIn > r.countedIn {
+		return answer, false, false
 	}
 	r.time = max(r.time, answer.Time)
 	r.times = append(r.times[max(0, len(r.times)-2*maxAsking):], roundTime{req.Round, answer.Time})
 	answer.To = max(answer.To, p.After)
-	return answer, true
+	return answer, result.Serving, true
 }
