@@ -87,16 +87,13 @@ type Manager struct {
 
 	changing sync.Mutex // Keeps two requests from taking one name.
 
-<<<<<<< HEAD
 	// deciding is held from the check for a last admin to the revocation, and while the keyring is read for another node.
 	// So an answer shows every revocation that was decided without the news in its question. No holder waits for the disk.
 	deciding sync.Mutex
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	secretsKey atomic.Pointer[access.SecretsKey] // Nil until it is known.
 
 	handshakes handshakeGate
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 var _ access.Gate = (*Manager)(nil)

@@ -16,31 +16,15 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-<<<<<<< HEAD
 // A removal is a cell with a drained storage node.
 type removal struct {
 	*world
 	t       *testing.T
 	drained *node
 }
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func TestARunningNodeIsNotRemovedWithItsCheckpoints(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{})
-	w.must(w.join("d1", cell.PoolBatch))
-	n := w.core.Map().Nodes[3]
-	kept := cell.Checkpoint{ID: "2-a", Range: w.core.Map().Ranges[1].Range}
-	w.core.Report(w.now, controller.Report{Node: n.ID, Boot: 1, StatusReport: cell.StatusReport{Checkpoints: []cell.Checkpoint{kept}}})
-=======
-func TestARunningNodeIsNotRemovedWithItsCheckpoints(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
-	w.must(w.join("d1", cell.PoolBatch))
-	n := w.core.Map().Nodes[3]
-	kept := cell.Checkpoint{ID: "2-a", Range: w.core.Map().Ranges[1].Range}
-	w.core.Report(w.now, controller.Report{Node: n.ID, Boot: 1, StatusReport: cell.StatusReport{Checkpoints: []cell.Checkpoint{kept}}})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 func newRemoval(t *testing.T) *removal {
-	r := &removal{world: settledWorld(t, 4, 4, placement.Policy{}), t: t}
+	r := &removal{world: settledWorld(t, 4, 4, placement.Policy{RangesPerNode: 2}), t: t}
 	r.drained = r.nodes[3]
 	r.must(r.request(func(c *controller.Core) (*cell.Delta, error) {
 		return c.Drain(adminapi.DrainRequest{Node: r.drained.Name})

@@ -44,14 +44,10 @@ type Core struct {
 
 	hearings map[cell.NodeID]hearing // Of the nodes in reports.
 
-<<<<<<< HEAD
-	present map[cell.NodeID]bool // The results of isPresent. Only an inspection's copy of the Core has them.
-
 	floors      idFloors
 	kept        map[cell.NodeID]keptWrites
 	latestTrust cell.TrustEpoch // Of the map.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+
 	// even says that a plan of a large cell has found nothing left to order, and that nothing has changed since.
 	even bool
 
@@ -63,7 +59,6 @@ type Core struct {
 	// Memory that is used again, since a full cell would otherwise allocate 200 MB a second.
 	spareBuffer          []cell.ReplicaStatusReport
 	planView, statusView placement.View
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	cellTimeOffset time.Duration // See SetCellTime.
 
@@ -168,17 +163,9 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	}
 	c.ranges.commit(d)
 	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now
-<<<<<<< HEAD
 	c.latestTrust = c.m.LatestTrustEpoch()
-	if after.Holdings != 0 {
-		c.ranges.forget(c.m)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if after.Holdings != 0 {
-		c.ranges.forget(c.m)
-=======
 	if len(d.Rows.Tables)+len(d.Rows.Ranges) > 0 || len(c.m.Ranges) != len(c.ranges.mapped) {
 		c.ranges.follow(c.m)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	c.even = false
 	clear(c.deltas)

@@ -47,22 +47,13 @@ func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 		for _, wanted := range partsOf(holdings, t.ID) {
 			parts = append(parts, c.m.Kept(wanted)...)
 		}
-<<<<<<< HEAD
-		if t.Copy && !slices.Equal(parts, t.Parts) && d.Len() < maxRangeRows {
-			d.PutTable(c.m.KeepingOnly(t, parts))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if t.Copy && !slices.Equal(parts, t.Parts) && d.Len() < maxRangeRows {
-			t.Parts = parts
-			d.PutTable(t)
-=======
 		replicas := t.Replicas
 		if i := slices.IndexFunc(holdings, func(h fleet.Holding) bool { return h.Bounds.Table == t.ID }); i >= 0 {
 			replicas = cmp.Or(holdings[i].Replicas, replicas)
 		}
 		if t.Copy && (!slices.Equal(parts, t.Parts) || replicas != t.Replicas) && d.Len() < maxRangeRows {
-			t.Parts, t.Replicas, t.Resized = parts, replicas, t.Resized || replicas != t.Replicas
-			d.PutTable(t)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+			t.Replicas, t.Resized = replicas, t.Resized || replicas != t.Replicas
+			d.PutTable(c.m.KeepingOnly(t, parts))
 		}
 	}
 	if d.Len() == 0 {
@@ -74,22 +65,17 @@ func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 // addCopy adds the first missing copy that can be placed, so that one which cannot holds up no other. If there is none,
 // it returns the reason for the first.
 func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (_ *cell.Delta, first error) {
-	tried := map[fleet.Holding]bool{}
+	tried := map[int]bool{} // Whether a copy can be placed depends only on its number of replicas.
 	for _, h := range holdings {
-		kind := fleet.Holding{Replicas: h.Replicas, CanWait: h.CanWait} // Whether a copy can be placed depends only on these.
-		if _, exists := c.m.TableByID(h.Bounds.Table); exists || tried[kind] {
+		if _, exists := c.m.TableByID(h.Bounds.Table); exists || tried[h.Replicas] {
 			continue
 		}
 		if len(c.m.Tables) == 0 && now.Sub(c.lastJoin) < c.policy.ReportInterval {
 			return nil, errNotReady // A cell that starts all at once should have nothing to move.
 		}
-		tried[kind] = true
+		tried[h.Replicas] = true
 		table := cell.Table{ID: h.Bounds.Table, Name: h.Name, Replicas: h.Replicas, Copy: true, Parts: partsOf(holdings, h.Bounds.Table)}
 		ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), homeRanges(holdings, table.ID), c.lastRangeID()+1)
-		if err != nil && !h.CanWait {
-			ranges, err = placement.LayoutShortCopy(c.view(now), c.policy, table, homeRanges(holdings, table.ID), c.lastRangeID()+1)
-			table.Resized = !fleet.IsSystem(table.ID) // Those grow as the metadata range does.
-		}
 		d, err := c.addTable(now, table, ranges, err)
 		if err == nil {
 			return d, nil

@@ -117,25 +117,9 @@ func TestANewRangeOfJobsUsesAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 	w.checkJobsAreWithTheMetadata()
 }
 
-<<<<<<< HEAD
 // worldWithStrayJobs lays ranges of jobs out while a voter of the metadata range is down, and returns that voter too.
 func worldWithStrayJobs(t *testing.T) (*world, cell.NodeID) {
-	w := settledWorld(t, 10, 5, placement.Policy{})
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// The ranges of jobs are laid out while a voter of the metadata range is down, and that voter returns with a low disk.
-func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
-		return
-	}
-	w := settledWorld(t, 10, 5, placement.Policy{})
-=======
-// The ranges of jobs are laid out while a voter of the metadata range is down, and that voter returns with a low disk.
-func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
-		return
-	}
 	w := settledWorld(t, 10, 5, placement.Policy{RangesPerNode: 2})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.cellController })
 	w.model.Node(voters[0]).Up = false
 	w.run(10 * time.Second)

@@ -99,7 +99,7 @@ func copiesIn(statusReport *cell.StatusReport) iter.Seq[*cell.ReplicaStatusRepor
 
 // isFormerVoter reports whether a node has a range only as a former voter.
 func (c *Core) isFormerVoter(node cell.NodeID, id cell.RangeID) bool {
-	return c.formerVoterOn(node, id) != nil
+	return slices.ContainsFunc(c.reports[node].StatusReport.FormerVoters, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id })
 }
 
 func shrinkingOf(statusReport *cell.StatusReport, id cell.RangeID) (cell.Shrinking, bool) {

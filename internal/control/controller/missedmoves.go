@@ -99,53 +99,16 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 	if !c.votersArePresent(now, r) {
 		return nil
 	}
-<<<<<<< HEAD
-	voters := nodesOf(r.Voters())
-	consider := func(node cell.NodeID, own *cell.ReplicaStatusReport, stopped bool) {
-		if own == nil || latest != nil && compareCopies(own, latest.ReplicaStatusReport) <= 0 {
-			return
-		}
-		if votesIn(&own.Range, node) && c.isPresent(now, node) {
-			latest = &survivingCopy{ReplicaStatusReport: own, node: node, stopped: stopped}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	voters := nodesOf(r.Voters())
-	consider := func(node cell.NodeID, replicas []cell.ReplicaStatusReport, stopped bool) {
-		i := slices.IndexFunc(replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID })
-		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaStatusReport) <= 0 {
-			return
-		}
-		if votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
-			latest = &survivingCopy{ReplicaStatusReport: &replicas[i], node: node, stopped: stopped}
-=======
 	consider := func(found survivingCopy) {
 		isLater := latest == nil || compareCopies(found.ReplicaStatusReport, latest.ReplicaStatusReport) > 0
 		if isLater && votesIn(&found.Range, found.node) && c.isPresent(now, found.node) {
 			latest = &found
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
-<<<<<<< HEAD
-	for _, node := range voters {
-		consider(node, c.replicaOn(node, r.ID), false)
-	}
-	for _, n := range c.m.Nodes {
-		consider(n.ID, c.replicaOn(n.ID, r.ID), false)
-		consider(n.ID, c.formerVoterOn(n.ID, r.ID), true)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for _, node := range voters {
-		consider(node, c.reports[node].StatusReport.Replicas, false)
-	}
-	for _, n := range c.m.Nodes {
-		if report := c.reports[n.ID]; report != nil {
-			consider(n.ID, report.StatusReport.Replicas, false)
-			consider(n.ID, report.StatusReport.FormerVoters, true)
-		}
-=======
 	for _, node := range nodesOf(r.Voters()) {
 		if own := c.reportedReplica(node, r.ID); own != nil {
 			consider(survivingCopy{ReplicaStatusReport: own, node: node})
 		}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	for found := range c.reportedCopies(r.ID) {
 		consider(found)

@@ -102,7 +102,6 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 	return false, unasked
 }
 
-<<<<<<< HEAD
 // leaderHasSplitOff reports whether a range has a leader that no longer holds a part. A leader from restored disks may
 // still hold it. So may one that has just been trusted, which is reported before its trust is.
 func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) bool {
@@ -112,15 +111,7 @@ func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) 
 
 // leadersCopy returns a range's leader as it has reported itself, or nil.
 func (c *Core) leadersCopy(now time.Time, w *watch) *cell.ReplicaStatusReport {
-	return c.replicaOn(c.ranges.leaderOf(now, w), w.newest.ID)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-// leaderHasSplitOff reports whether a range has a leader that no longer holds a part. A leader that has just been trusted
-// may hold it, and is reported before its trust is.
-func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) bool {
-	own := c.reportedReplica(c.ranges.leaderOf(now, source), source.newest.ID)
-	return own != nil && !own.Range.Bounds.Overlaps(part.Bounds)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	return c.reportedReplica(c.ranges.leaderOf(now, w), w.newest.ID)
 }
 
 // gaveUp reports whether the trust gave up whatever a missing node has of a split. It was a voter both before the split
@@ -133,9 +124,6 @@ func votesIn(r *cell.Range, node cell.NodeID) bool { return slices.Contains(node
 
 // isPresent reports whether a node is reporting all that it has, and is not about to be stopped for writes that were given up.
 func (c *Core) isPresent(now time.Time, node cell.NodeID) bool {
-	if c.present != nil {
-		return c.present[node]
-	}
 	r := c.reports[node]
 	if r == nil || r.StatusReport.Replaying || !c.health.of(now, node).Live() {
 		return false
@@ -187,7 +175,7 @@ func (c *Core) findLatePart(statusReport *cell.StatusReport) cell.RangeID {
 			continue
 		}
 		p, ok := c.m.RangeHolding(r.Bounds.Table, r.Bounds.First)
-		if !ok || r.TrustEpoch >= p.TrustEpoch || p.ShowsAbsorbed(*r) || !c.ranges.byID[p.ID].newest.Bounds.Overlaps(r.Bounds) {
+		if !ok || r.TrustEpoch >= p.TrustEpoch || !c.ranges.byID[p.ID].newest.Bounds.Overlaps(r.Bounds) {
 			continue
 		}
 		// A node that also has the other side of the split is judged by that, since it may have been trusted later.
@@ -260,15 +248,7 @@ func (s *inspection) checkMissedSplit(r *placement.Range) {
 func (s *inspection) checkRestoredBeforeSplit(r *placement.Range) {
 	voters := nodesOf(r.Voters())
 	mayHaveSplit := func(node cell.NodeID) bool {
-<<<<<<< HEAD
-		own := s.replicaOn(node, r.ID)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		return s.reports[node] == nil || !slices.ContainsFunc(s.reports[node].StatusReport.Replicas, func(own cell.ReplicaStatusReport) bool {
-			return own.Range.ID == r.ID && own.Range.Bounds.Last > r.Bounds.Last
-		})
-=======
 		own := s.reportedReplica(node, r.ID)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return own == nil || own.Range.Bounds.Last <= r.Bounds.Last
 	}
 	if r.Leader != 0 && !slices.ContainsFunc(voters, mayHaveSplit) {
@@ -285,13 +265,7 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 		return nil
 	}
 	for _, holder := range nodesOf(r.Voters()) {
-<<<<<<< HEAD
-		own := s.replicaOn(holder, r.ID)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if s.reports[holder] == nil {
-=======
 		own := s.reportedReplica(holder, r.ID)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if own == nil || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
 			continue
 		}
@@ -332,7 +306,6 @@ func (c *Core) partsInTheWay(now time.Time) map[cell.NodeID][]cell.RangeID {
 		if report == nil || !c.health.of(now, n.ID).Live() {
 			continue
 		}
-<<<<<<< HEAD
 		for i := range report.StatusReport.Replicas {
 			own := &report.StatusReport.Replicas[i]
 			for _, part := range c.partsMissedBy(own) {
@@ -342,21 +315,6 @@ func (c *Core) partsInTheWay(now time.Time) map[cell.NodeID][]cell.RangeID {
 						parts[voter] = append(parts[voter], part.ID)
 					}
 				}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
-			continue
-		}
-		for _, p := range c.m.Ranges {
-			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
-				parts = append(parts, p.ID)
-=======
-		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
-			continue
-		}
-		for _, p := range c.m.RangesIn(own.Bounds) {
-			if p.ID != own.ID {
-				parts = append(parts, p.ID)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			}
 		}
 	}
@@ -371,8 +329,8 @@ func (c *Core) partsMissedBy(own *cell.ReplicaStatusReport) (parts []cell.Range)
 	if p, ok := c.m.RangeAt(own.Range.Bounds); !ok || p.Bounds.Last >= own.Range.Bounds.Last {
 		return nil
 	}
-	for _, p := range c.m.Ranges {
-		if p.ID != own.Range.ID && p.Bounds.Overlaps(own.Range.Bounds) {
+	for _, p := range c.m.RangesIn(own.Range.Bounds) {
+		if p.ID != own.Range.ID {
 			parts = append(parts, p.Range)
 		}
 	}

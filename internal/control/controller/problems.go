@@ -119,17 +119,9 @@ func (s *inspection) findProblems(nodes []adminapi.NodeStatus, quorum bool) {
 		s.checkNode(named[status.Name], status, quorum)
 	}
 	s.checkRepair()
-<<<<<<< HEAD
 	s.checkSplits()
-	for i := range s.View.Ranges {
-		s.checkProgress(&s.View.Ranges[i])
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for i := range s.View.Ranges {
-		s.checkProgress(&s.View.Ranges[i])
-=======
 	for _, r := range s.troubled {
 		s.checkProgress(r)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	if m := s.m.Ledger.Maintenance; m.Active(s.date(s.now)) {
 		left := m.Until.Sub(s.date(s.now)).Round(time.Second)
@@ -142,8 +134,7 @@ func (s *inspection) findProblems(nodes []adminapi.NodeStatus, quorum bool) {
 func (s *inspection) adviseOnWaitsForAbsentNodes(quorum bool) {
 	waiting, awaited := map[cell.NodeID]bool{}, map[cell.NodeID]bool{}
 	subject, about := "ranges have restarted, and wait", cell.RangeID(0)
-	for i := range s.View.Ranges {
-		r := &s.View.Ranges[i]
+	for _, r := range s.troubled {
 		for node, peers := range s.waiting[r.ID] {
 			absent := slices.DeleteFunc(slices.Clone(peers), s.live)
 			isStopped := r.Leader == 0 || r.ID == cell.GroupRange && !quorum
@@ -182,13 +173,7 @@ func (s *inspection) yetToReport(r cell.Range) []cell.NodeID {
 
 // lacks reports whether a node's last status report had no replica of a range.
 func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
-<<<<<<< HEAD
-	return s.reports[node] != nil && s.replicaOn(node, id) == nil
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return s.reports[node] != nil && !s.held[replicaKey{node, id}]
-=======
 	return s.reports[node] != nil && s.reportedReplica(node, id) == nil
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.

@@ -101,7 +101,7 @@ func (c *Core) recordSplits(now time.Time, d *cell.Delta) {
 	var added []keyspace.Bounds
 	for _, id := range slices.Sorted(maps.Keys(c.ranges.unmapped)) {
 		w := c.ranges.byID[id]
-		overlaps := !fitsInto(next, w.newest) || slices.ContainsFunc(added, w.newest.Bounds.Overlaps)
+		overlaps := len(next.RangesIn(w.newest.Bounds)) > 0 || slices.ContainsFunc(added, w.newest.Bounds.Overlaps)
 		if !overlaps && len(d.Rows.Ranges) < maxRangeRows {
 			c.putRange(now, d, w)
 			added = append(added, w.newest.Bounds)

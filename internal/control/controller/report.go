@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
 )
@@ -26,44 +25,11 @@ type Report struct {
 	// Serial numbers a run's distinct status reports. An Abridger sends their replicas as Edits to those of the status
 	// report whose serial is Base, or to none if that is zero. If Base is Serial, it leaves the whole status report out.
 	Serial uint64 `json:"serial,omitempty"`
-<<<<<<< HEAD
-	Same   bool   `json:"same,omitempty"`
-
-	byRange map[cell.RangeID]*cell.ReplicaStatusReport // See replicaOn.
-}
-
-// replicaOn returns a replica as its node last reported it, or nil. A node may have thousands, so they are indexed.
-func (c *Core) replicaOn(node cell.NodeID, id cell.RangeID) *cell.ReplicaStatusReport {
-	r := c.reports[node]
-	if r == nil {
-		return nil
-	}
-	if replicas := r.StatusReport.Replicas; r.byRange == nil {
-		r.byRange = make(map[cell.RangeID]*cell.ReplicaStatusReport, len(replicas))
-		for i := range replicas {
-			r.byRange[replicas[i].Range.ID] = &replicas[i]
-		}
-	}
-	return r.byRange[id]
-}
-
-// formerVoterOn is replicaOn for cell.StatusReport.FormerVoters, which are few.
-func (c *Core) formerVoterOn(node cell.NodeID, id cell.RangeID) *cell.ReplicaStatusReport {
-	if r := c.reports[node]; r != nil {
-		if i := slices.IndexFunc(r.StatusReport.FormerVoters, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id }); i >= 0 {
-			return &r.StatusReport.FormerVoters[i]
-		}
-	}
-	return nil
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	Same   bool   `json:"same,omitempty"`
-=======
 	Base   uint64 `json:"base,omitempty"`
 	Edits  []byte `json:"edits,omitempty"`
 
 	buffer  []cell.ReplicaStatusReport // The Core's own memory, in which it has put the replicas together.
 	watches []*watch                   // See observeAll.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // News brings a node's map up to the controller's, and lets the node check that the two are then the same.
@@ -79,31 +45,15 @@ type Reply struct {
 	Next   time.Duration `json:"next"`          // Until the next report is due.
 	Has    uint64        `json:"has,omitempty"` // The Serial of the status report that the controller holds.
 
-<<<<<<< HEAD
-	// Stop says why the node must not run with its present data folder. It saves checkpoints of all that it holds.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	// Stop says why the node must not run with its present data folder.
-=======
 	// Deferred says that the controller is busy, and will read the report later. The reply then has no news and no orders.
 	Deferred bool `json:"deferred,omitempty"`
 
-	// Stop says why the node must not run with its present data folder.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	// Stop says why the node must not run with its present data folder. It saves checkpoints of all that it holds.
 	Stop string `json:"stop,omitempty"`
-
-<<<<<<< HEAD
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	// Save lists the ranges of which it must first save checkpoints.
-	Save []cell.RangeID `json:"save,omitempty"`
-
-=======
-	// Save lists the ranges of which it must first save checkpoints.
-	Save []cell.RangeID `json:"save,omitempty"`
 
 	// Stage is set for a node that is behind another of its cell in an upgrade.
 	Stage release.Stage `json:"stage,omitzero"`
 
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	// CellTime is the controller's, if that is agreed. It is the only source for a node that holds no replica.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`
 }
@@ -126,37 +76,19 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		}
 		return reply, false
 	}
-<<<<<<< HEAD
 	if r.Stuck == "" {
 		c.noteKeptWrites(now, &r)
 	}
-	discards, setAside := c.setAsideLostLearners(now, &r)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	discards, setAside := c.setAsideLostLearners(now, &r)
-=======
 	var discards []cell.Order
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	givenUp, certain := c.checkHistory(&r.StatusReport)
 	if certain {
-<<<<<<< HEAD
-		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up", givenUp)
-		r.Stuck = reply.Stop + "; once it has exited, saying that its writes are saved, " +
-			"empty its data folder, all but `checkpoints`, and start it again"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
-			"empty its data folder, all but `checkpoints`, and start it again", givenUp)
-		reply.Save = c.copiesToSave(now, &r, givenUp)
-		r.Stuck = reply.Stop
-=======
 		discards = c.setAsideLostLearners(now, &r)
 		givenUp, certain = c.checkHistory(&r.StatusReport)
 	}
 	if certain {
-		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
-			"empty its data folder, all but `checkpoints`, and start it again", givenUp)
-		reply.Save = c.copiesToSave(now, &r, givenUp)
-		r.Stuck = reply.Stop
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up", givenUp)
+		r.Stuck = reply.Stop + "; once it has exited, saying that its writes are saved, " +
+			"empty its data folder, all but `checkpoints`, and start it again"
 	}
 	period := c.policy.ReportInterval
 	if c.mayRest(now, &r) {
@@ -172,35 +104,11 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if c.stage = c.stage.Merge(r.StatusReport.Protocols.Stage); c.stage != r.StatusReport.Protocols.Stage {
 		reply.Stage = c.stage
 	}
-	discards = append(discards, c.discardOrders(now, &r)...)
 	reply.Orders, reply.Has = slices.Concat(c.orders[r.Node], c.shedOrders(now, c.noteLaggards(now, &r)), discards), r.Serial
 	if givenUp != 0 {
 		return reply, news // What it says of ranges is not recorded until that is known either way.
 	}
-<<<<<<< HEAD
-	for i := range r.StatusReport.Replicas {
-		if s := &r.StatusReport.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || c.hasUseFor(s.Range.Bounds) {
-			news = c.ranges.observe(now, r.Node, s) || news
-		}
-	}
-	return reply, news
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for i := range r.StatusReport.Replicas {
-		if s := &r.StatusReport.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
-			news = c.ranges.observe(now, r.Node, s) || news
-		}
-	}
-	return reply, news
-=======
 	return reply, c.ranges.observeAll(now, c.m, &r) || news
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
-}
-
-// hasUseFor reports whether the map could take a range that it lacks. It has no place for one that it has freed, or whose
-// table it has lost.
-func (c *Core) hasUseFor(bounds keyspace.Bounds) bool {
-	_, known := c.m.TableByID(bounds.Table)
-	return known && !c.m.Abandons(bounds)
 }
 
 // News is for a node whose map has a version.

@@ -7,16 +7,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
-<<<<<<< HEAD
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
-=======
 	"github.com/cellstone/cellstone/internal/model/changefeed"
-	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 

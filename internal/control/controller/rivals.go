@@ -21,27 +21,10 @@ func isLearnerIn(r *cell.Range, node cell.NodeID) bool {
 
 // copiesOf returns what the nodes that are present have of a range, in the order of the map's nodes.
 func (c *Core) copiesOf(now time.Time, id cell.RangeID) (copies []survivingCopy) {
-<<<<<<< HEAD
-	for _, n := range c.m.Nodes {
-		former := c.formerVoterOn(n.ID, id)
-		if own := cmp.Or(c.replicaOn(n.ID, id), former); own != nil && c.isPresent(now, n.ID) {
-			copies = append(copies, survivingCopy{ReplicaStatusReport: own, node: n.ID, stopped: former != nil})
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for _, n := range c.m.Nodes {
-		report := c.reports[n.ID]
-		if report == nil {
-			continue
-		}
-		for own := range copiesIn(&report.StatusReport) {
-			if own.Range.ID == id && c.isPresent(now, n.ID) {
-				copies = append(copies, survivingCopy{ReplicaStatusReport: own, node: n.ID, stopped: c.isFormerVoter(n.ID, id)})
-			}
-=======
 	for found := range c.reportedCopies(id) {
 		if c.isPresent(now, found.node) {
 			found.stopped = c.isFormerVoter(found.node, id)
 			copies = append(copies, found)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
 	return copies

@@ -179,7 +179,7 @@ func writes(m *cell.Map, d *cell.Delta) []kv.Op {
 	for page, tables := range pages(next.Tables, ids(d.Rows.Tables, tableID), tableID) {
 		rows[pageKey("tables", page)] = cell.Map{Tables: tables}
 	}
-	for page, ranges := range pages(next.Ranges, append(ids(d.Rows.Ranges, rangeID), absorbedIDs(m, next, d)...), rangeID) {
+	for page, ranges := range pages(next.Ranges, ids(d.Rows.Ranges, rangeID), rangeID) {
 		rows[pageKey("ranges", page)] = cell.Map{Ranges: ranges}
 	}
 	ops := []kv.Op{{Kind: kv.Put, Key: []byte(versionKey), If: isVersion(m.Version), Value: isVersion(next.Version).Value}}

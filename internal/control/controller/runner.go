@@ -4,13 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-<<<<<<< HEAD
-	"sync"
 	"sync/atomic"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	"sync"
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -43,22 +37,16 @@ type Runner struct {
 	core      *Core
 	committed chan struct{} // Closed and replaced at each Commit.
 
-<<<<<<< HEAD
 	callers    atomic.Uint64 // How many have asked for a description.
 	describing chan struct{} // Held by the one whose turn it is. It guards the fields below.
 	restUntil  time.Time
 	status     description[adminapi.Status]
 	ranges     description[[]adminapi.RangeStatus]
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-	status      adminapi.Status
-	statusUntil time.Time // When that is too old to give out.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 const writeTimeout = 5 * time.Second
 
-// idleFactor is how many times as long as a step or a status took the Runner waits before it makes another.
+// idleFactor is how many times as long as a step took the Runner waits before it makes another.
 const idleFactor = 4
 
 // Open reads the map. The caller must then call Run.
@@ -131,16 +119,6 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 
 var errBusy = adminapi.Errorf(adminapi.Refused, "overloaded", "the controller is busy; nothing was changed")
 
-// lockFor takes mu, unless the caller has left by the time that it is free.
-func (s *Runner) lockFor(ctx context.Context) error {
-	s.mu.Lock()
-	err := ctx.Err()
-	if err != nil {
-		s.mu.Unlock()
-	}
-	return err
-}
-
 // change writes the delta that decide returns, if any.
 func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cell.Delta, error)) error {
 	select {
@@ -149,15 +127,10 @@ func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cel
 	case <-ctx.Done():
 		return errBusy
 	}
-	if s.lockFor(ctx) != nil {
+	now, err := s.lockFor(ctx)
+	if err != nil {
 		return errBusy
 	}
-<<<<<<< HEAD
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	s.mu.Lock()
-=======
-	now := s.lock()
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	m := s.core.Map()
 	d, err := decide(s.core, now)
 	s.unlock()
@@ -190,6 +163,15 @@ func (s *Runner) commit(d *cell.Delta) *cell.Map {
 func (s *Runner) lock() time.Time {
 	s.locked <- struct{}{}
 	return s.catchUp()
+}
+
+// lockFor is lock, but fails if the caller has left by the time that the Core is free.
+func (s *Runner) lockFor(ctx context.Context) (time.Time, error) {
+	now, err := s.lock(), ctx.Err()
+	if err != nil {
+		s.unlock()
+	}
+	return now, err
 }
 
 func (s *Runner) unlock() { <-s.locked }
@@ -258,37 +240,15 @@ func (s *Runner) Inspect(ctx context.Context, look func(*Core, time.Time)) error
 	})
 }
 
-// Status describes the cell. Callers share a status that was costly to make, so that no number of them can keep the
-// controller from its other work. They must not change it.
-func (s *Runner) Status(ctx context.Context) (status adminapi.Status, err error) {
-	err = s.Inspect(ctx, func(c *Core, now time.Time) {
-		if !now.Before(s.statusUntil) {
-			s.status = c.Status(now, true)
-			s.statusUntil = time.Now().Add(idleFactor * time.Since(now))
-		}
-		status = s.status
-	})
-	return status, err
-}
-
 // await tries done now, and again after each Commit.
 func (s *Runner) await(ctx context.Context, done func(*Core, time.Time) bool) error {
 	for {
-<<<<<<< HEAD
-		if err := s.lockFor(ctx); err != nil {
+		now, err := s.lockFor(ctx)
+		if err != nil {
 			return err
 		}
-		ok, committed := done(s.core), s.committed
-		s.mu.Unlock()
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		s.mu.Lock()
-		ok, committed := done(s.core), s.committed
-		s.mu.Unlock()
-=======
-		now := s.lock()
-		ok, committed := ctx.Err() == nil && done(s.core, now), s.committed
+		ok, committed := done(s.core, now), s.committed
 		s.unlock()
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if ok {
 			return nil
 		}
@@ -306,18 +266,7 @@ func (s *Runner) Request(ctx context.Context, decide func(*Core, time.Time) (*ce
 	if err := s.Inspect(ctx, func(*Core, time.Time) {}); err != nil {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNoController, "the metadata range does not answer; nothing was changed")
 	}
-	changed := false
-	err := s.change(ctx, func(c *Core, now time.Time) (*cell.Delta, error) {
-		d, err := decide(c, now)
-		changed = d != nil
-		return d, err
-	})
-	if changed { // The caller's next status must show the change.
-		s.lock()
-		s.statusUntil = time.Time{}
-		s.unlock()
-	}
-	return err
+	return s.change(ctx, decide)
 }
 
 // AwaitTable returns once every range of a table has started.

@@ -84,50 +84,11 @@ type inspection struct {
 }
 
 func (c *Core) inspect(now time.Time) *inspection {
-<<<<<<< HEAD
-	frozen := *c
-	frozen.present = map[cell.NodeID]bool{}
-	for id := range c.reports {
-		frozen.present[id] = c.isPresent(now, id)
-	}
-	s := &inspection{Core: &frozen, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
-	for i := range s.View.Ranges {
-		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
-	}
-	for id, r := range c.reports {
-		for _, replica := range r.StatusReport.Replicas {
-			if len(replica.WaitsFor) == 0 || !s.live(id) {
-				continue
-			}
-			if s.waiting[replica.Range.ID] == nil {
-				s.waiting[replica.Range.ID] = map[cell.NodeID][]cell.NodeID{}
-			}
-			s.waiting[replica.Range.ID][id] = replica.WaitsFor
-		}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	s := &inspection{Core: c, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
-	for i := range s.View.Ranges {
-		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
-	}
-	s.held = map[replicaKey]bool{}
-	for id, r := range c.reports {
-		for _, replica := range r.StatusReport.Replicas {
-			s.held[replicaKey{id, replica.Range.ID}] = true
-			if len(replica.WaitsFor) == 0 || !s.live(id) {
-				continue
-			}
-			if s.waiting[replica.Range.ID] == nil {
-				s.waiting[replica.Range.ID] = map[cell.NodeID][]cell.NodeID{}
-			}
-			s.waiting[replica.Range.ID][id] = replica.WaitsFor
-		}
-=======
 	c.fillView(now, &c.statusView)
 	s := &inspection{Core: c, View: c.statusView, now: now, leastMargin: math.MaxInt}
 	s.waiting = map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}
 	for i, w := range c.ranges.mapped {
 		s.View.Ranges[i].Range = w.newest
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	s.findTroubled()
 	return s
@@ -193,21 +154,11 @@ func (s *inspection) canLose() int {
 func (s *inspection) hottest() (hot []adminapi.HotRange) {
 	const few = 5
 	tables := s.tableNames()
-<<<<<<< HEAD
-	for _, r := range s.View.Ranges {
-		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
-		if load > 0 && r.Leader != 0 && !isInternal(table) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for _, r := range s.View.Ranges {
-		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
-		if load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
-=======
 	least := 0 // The load that a range must exceed to be listed.
 	for i, w := range s.ranges.mapped {
 		r := &s.View.Ranges[i]
 		table, load := r.Bounds.Table, w.glance.load
-		if load > least && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		if load > least && r.Leader != 0 && !isInternal(table) {
 			hot = append(hot, adminapi.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
 			slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
 			if len(hot) >= few {

@@ -86,7 +86,7 @@ func (ws *watches) commit(d *cell.Delta) {
 	}
 }
 
-// follow brings mapped up to date with a new map, and drops the ranges that it has abandoned or shows absorbed.
+// follow brings mapped up to date with a new map, and drops the ranges that it has abandoned.
 func (ws *watches) follow(m *cell.Map) {
 	ws.mapped = ws.mapped[:0]
 	for i := range m.Ranges {
@@ -96,10 +96,7 @@ func (ws *watches) follow(m *cell.Map) {
 		return
 	}
 	for id, w := range ws.byID {
-		if !m.Abandons(w.newest.Bounds) && m.AbsorbedBy(w.newest) == 0 {
-			continue
-		}
-		if p, mapped := m.RangeAt(w.newest.Bounds); !mapped || p.ID != id {
+		if p, mapped := m.RangeAt(w.newest.Bounds); m.Abandons(w.newest.Bounds) && (!mapped || p.ID != id) {
 			ws.drop(id)
 		}
 	}
@@ -116,7 +113,7 @@ func (ws *watches) checkHistory(statusReport *cell.StatusReport, reports map[cel
 			continue
 		}
 		known := cmp.Or(w.trusted, &w.newest)
-		if s.Range.Generation <= known.Generation && (s.Range.Bounds.Last >= known.Bounds.Last || s.Range.Generation < known.Merged) {
+		if s.Range.Generation <= known.Generation && s.Range.Bounds.Last >= known.Bounds.Last {
 			continue
 		}
 		isGivenUp := s.AppliedEpoch < known.TrustEpoch
@@ -155,11 +152,18 @@ func (ws *watches) observeAll(now time.Time, m *cell.Map, r *Report) (news bool)
 			w = ws.byID[s.Range.ID]
 			r.watches[i] = w
 		}
-		if w != nil || !m.Abandons(s.Range.Bounds) && m.AbsorbedBy(s.Range) == 0 {
+		if w != nil || hasUseFor(m, s.Range.Bounds) {
 			news = ws.observe(now, w, r.Node, s) || news
 		}
 	}
 	return news
+}
+
+// hasUseFor reports whether a map could take a range that it lacks. It has no place for one that it has freed, or whose
+// table it has lost.
+func hasUseFor(m *cell.Map, bounds keyspace.Bounds) bool {
+	_, known := m.TableByID(bounds.Table)
+	return known && !m.Abandons(bounds)
 }
 
 // isOf reports whether a watch that a report has kept, which may be nil, is still that of a range.
@@ -197,10 +201,10 @@ func (ws *watches) observe(now time.Time, w *watch, from cell.NodeID, s *cell.Re
 
 // advance takes a replica's generation if that is the newest.
 //
-// Only a merge gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
+// It never gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
 // one passes through higher generations than the map's, which lack its splits. See journal/1416.
 func (w *watch) advance(s *cell.ReplicaStatusReport) (changesMap bool) {
-	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last && s.Range.Merged <= w.newest.Generation {
+	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last {
 		return false
 	}
 	if s.Range.Generation > w.newest.Generation {
@@ -296,19 +300,9 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 	return w.leader
 }
 
-<<<<<<< HEAD
-func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
-	w := ws.byID[r.ID]
-	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
-	view.LargeBacklog = w.largeBacklog
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
-	w := ws.byID[r.ID]
-	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
-=======
 func (ws *watches) view(now time.Time, w *watch, r cell.Range, h *health) placement.Range {
 	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, w, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	view.LargeBacklog = w.largeBacklog
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
 		view.RecentLoad = w.recentLoad(ws.policy)

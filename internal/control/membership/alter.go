@@ -12,7 +12,7 @@ import (
 // alterTable changes a table of a cell that stands alone. A range's leader goes by its own node's map, so every node that
 // answers is made to fetch that.
 func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (spec adminapi.TableSpec, _ error) {
-	if err := m.askController(ctx, patiently, adminapi.MethodAlterTable.Name, change, nil); err != nil {
+	if err := m.askForChange(ctx, adminapi.MethodAlterTable.Name, change); err != nil {
 		return spec, err
 	}
 	current, err := m.Refresh(ctx)
@@ -26,7 +26,7 @@ func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (s
 
 // DropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
 func (m *Member) DropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
-	if err := m.askController(ctx, patiently, adminapi.MethodDropTable.Name, req, nil); err != nil {
+	if err := m.askForChange(ctx, adminapi.MethodDropTable.Name, req); err != nil {
 		return nil, err
 	}
 	silent := m.refreshEveryNode(ctx)

@@ -35,23 +35,11 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 
 		"confirm": look(m, func(c core, _ time.Time, since uint64) controller.News { return c.News(since) }),
 
-<<<<<<< HEAD
 		"map":    look(m, func(c core, _ time.Time, since uint64) *cell.Delta { return c.Since(since) }),
 		"status": describe(m, (*controller.Runner).Status),
 		"ranges": describe(m, (*controller.Runner).Ranges),
 
 		"majority": describe(m, func(s *controller.Runner, ctx context.Context) (none, error) { return nil, s.CheckMajority(ctx) }),
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		"map":    look(m, func(c core, _ time.Time, since uint64) *cell.Delta { return c.Since(since) }),
-		"status": look(m, func(c core, now time.Time, _ none) adminapi.Status { return c.Status(now, true) }),
-		"ranges": look(m, func(c core, now time.Time, _ none) []adminapi.RangeStatus { return c.Ranges(now) }),
-=======
-		"map": look(m, func(c core, _ time.Time, since uint64) *cell.Delta { return c.Since(since) }),
-		"status": atController(m, func(ctx context.Context, s *controller.Runner, _ none) (adminapi.Status, error) {
-			return s.Status(ctx)
-		}),
-		"ranges": look(m, func(c core, now time.Time, _ none) []adminapi.RangeStatus { return c.Ranges(now) }),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 		adminapi.MethodCheckTables.Name: change(m, func(c core, now time.Time, req adminapi.CheckTablesRequest) (*cell.Delta, error) {
 			for _, spec := range req.Tables {

@@ -151,12 +151,8 @@ type Member struct {
 	processes    processTable
 	fleet        fleetBinding
 	trusts       trustWatch
-<<<<<<< HEAD
 	givenUp      *givenUp // The folder's mark when the process began, or nil.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	stage        stageKeeper
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -211,16 +207,10 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	if err := m.identity.check(cfg); err != nil {
 		return nil, err
 	}
-<<<<<<< HEAD
-	if m.givenUp, err = m.folder.givenUpMark(); err != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if err := m.folder.checkNotGivenUp(); err != nil {
-=======
 	if err := m.loadStage(); err != nil {
 		return nil, err
 	}
-	if err := m.folder.checkNotGivenUp(); err != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	if m.givenUp, err = m.folder.givenUpMark(); err != nil {
 		return nil, err
 	}
 	if m.givenUp != nil && m.givenUp.Saved {

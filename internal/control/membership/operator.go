@@ -21,17 +21,9 @@ func (m *Member) Status(ctx context.Context) (status adminapi.Status, _ error) {
 	if m.Map() == nil {
 		return status, m.errNotJoined()
 	}
-<<<<<<< HEAD
-	err := m.askController(ctx, briefly, "status", nil, &status)
+	err := m.askController(ctx, m.patienceForEveryRange(), "status", nil, &status)
 	if err == nil {
 		return status, nil
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if m.askController(ctx, briefly, "status", nil, &status) != nil {
-		status = m.guess(ctx).Status(time.Now(), false)
-=======
-	if m.askController(ctx, m.patienceForEveryRange(), "status", nil, &status) != nil {
-		status = m.guess(ctx).Status(time.Now(), false)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	if ctx.Err() != nil {
 		return status, err // No node could be asked, so a guess would show them all as silent.
@@ -122,21 +114,7 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 func (m *Member) provideTable(ctx context.Context, method string, spec adminapi.TableSpec) (none, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-<<<<<<< HEAD
-	if err := m.askForChange(ctx, "create-table", spec, adminapi.CodeNotReady); err != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	err := m.askController(ctx, patiently, "create-table", spec, nil)
-	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
-		err = m.askController(ctx, patiently, "create-table", spec, nil)
-	}
-	if err != nil {
-=======
-	err := m.askController(ctx, patiently, method, spec, nil)
-	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
-		err = m.askController(ctx, patiently, method, spec, nil)
-	}
-	if err != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	if err := m.askForChange(ctx, method, spec, adminapi.CodeNotReady); err != nil {
 		return nil, err
 	}
 	for m.askController(ctx, patiently, "await-table", spec.Name, nil) != nil {

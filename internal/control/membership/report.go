@@ -61,16 +61,10 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 	if r.addressOf(to) == "" {
 		return 0, errNoController
 	}
-<<<<<<< HEAD
-	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
+	report := r.abridger.Abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
 	if err := ctx.Err(); err != nil {
 		return 0, err // The node is stopping, so a report that was cut short does not show that it is stuck.
 	}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
-=======
-	report := r.abridger.Abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	sent := time.Now()
 	reply, err := r.deliver(ctx, to, report)
 	if r.finder.called(to, err == nil); err != nil {

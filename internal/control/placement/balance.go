@@ -11,31 +11,10 @@ import (
 // Choosing a move reads the whole table, so a plan starts only a few.
 const movesPerPlan = 4
 
-<<<<<<< HEAD
-// balance starts moves that even out a table's replicas. It leaves half the
-// budget for repair, and yields to any repair that waits.
-func (r *round) balance(table []Range) {
-	queued := r.repairIsQueued()
-	movable := func(rng *Range) bool { return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) }
-	limit := min((r.budget+1)/2, r.running+movesPerPlan)
-	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
-		rng, to := r.evenReplicas(table, movable, r.receivesUnhurried)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// balance starts moves that even out a table's replicas. It leaves half the
-// budget for repair, and yields to any repair that waits.
-func (r *round) balance(table []Range) {
-	queued := slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
-	movable := func(rng *Range) bool { return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) }
-	receives := func(n *Node) bool { return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n) }
-	limit := min((r.budget+1)/2, r.running+movesPerPlan)
-	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
-		rng, to := r.evenReplicas(table, movable, receives)
-=======
 // balance starts moves that even out a table's replicas, and reports whether it needs no more.
 func (r *round) balance(table []Range) (even bool) {
 	for limit := r.balanceLimit(); r.mayBalance() && r.running < limit; {
-		rng, to := r.evenReplicas(table, r.movable, r.receives)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		rng, to := r.evenReplicas(table, r.movable, r.receivesUnhurried)
 		if rng == nil {
 			return true
 		}
@@ -53,17 +32,9 @@ func (r *round) mayBalance() bool {
 // budget for repair.
 func (r *round) balanceLimit() int { return min((r.budget+1)/2, r.running+movesPerPlan) }
 
-// movable and receives choose the ranges and the nodes for moves that can wait.
+// movable reports whether a range may begin a move that can wait.
 func (r *round) movable(rng *Range) bool {
 	return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader))
-}
-
-func (r *round) receives(n *Node) bool {
-	return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n)
-}
-
-func (r *round) repairIsQueued() bool {
-	return slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
 }
 
 // receivesUnhurried reports whether a node is well enough for a replica that could also stay where it is.

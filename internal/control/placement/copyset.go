@@ -23,10 +23,6 @@ func (r *round) isLedByLoad(rng *Range) bool {
 	return r.policy.followsLoad() && !rng.sizedLikeMetadata()
 }
 
-// quietLoad is the load under which ranges are brought together again. It is far enough below
-// Policy.SplitLoad that a steady load never causes both.
-func (p Policy) quietLoad() int { return p.SplitLoad / 2 }
-
 // peakLoad is the higher of a range's two measures of load.
 func (r *Range) peakLoad() int { return max(r.Load, r.RecentLoad) }
 

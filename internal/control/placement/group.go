@@ -17,9 +17,6 @@ const (
 // onto live nodes, two voters at a time. It shrinks when its lost voters cannot be
 // replaced: three of three can lose one more, and three of five cannot.
 func (b *board) groupSize(present int) int {
-	if present == fewestMetadataVoters-1 { // See LayoutShortCopy.
-		return fewestMetadataVoters
-	}
 	most := mostMetadataVoters
 	if b.Directory {
 		most = fleet.DirectoryVoters

@@ -26,16 +26,8 @@ func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Rang
 	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
-<<<<<<< HEAD
-	b := newLayoutBoard(v, table.Replicas)
-	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	b := newBoard(v)
-	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
-=======
-	b := newBoard(v, p)
+	b := newLayoutBoard(v, p, table.Replicas)
 	seeds := b.deal(table.Replicas, p.RangesPerNode)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	seeds = seeds[:min(len(seeds), MaxNewRanges)]
 	weight := b.weight(slice(table.ID, 0, len(seeds)))
 	for _, seed := range seeds {
@@ -65,14 +57,7 @@ func LayoutCopy(v View, p Policy, table cell.Table, share float64, least int, fi
 	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
-<<<<<<< HEAD
-	b := newLayoutBoard(v, table.Replicas)
-	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	b := newBoard(v)
-	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
-=======
-	b := newBoard(v, p)
+	b := newLayoutBoard(v, p, table.Replicas)
 	seeds := b.deal(table.Replicas, p.RangesPerNode)
 	wanted := int(math.Round(share * float64(len(seeds))))
 	if p.followsLoad() {
@@ -89,7 +74,6 @@ func LayoutCopy(v View, p Policy, table cell.Table, share float64, least int, fi
 
 // layOutParts divides a copy into about as many ranges as are wanted, which take the seeds in turn.
 func (b *board) layOutParts(table cell.Table, seeds [][]cell.NodeID, wanted int, first cell.RangeID) (ranges []cell.Range) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	group, turn := groupOf(table.ID), 0
 	for i := range b.Ranges {
 		turn += oneIf(b.Ranges[i].table() == group)
@@ -107,28 +91,14 @@ func (b *board) layOutParts(table cell.Table, seeds [][]cell.NodeID, wanted int,
 }
 
 // layOutJobs gives a copy of the table of jobs one range for each part, on the metadata range's voters. See jobs.go.
-<<<<<<< HEAD
-func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
-	if !v.canStart(table.Replicas) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
-	if !v.Fits(table.Replicas, (*Node).available) {
-=======
 func layOutJobs(v View, p Policy, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
-	if !v.Fits(table.Replicas, (*Node).available) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
-<<<<<<< HEAD
-	b := newLayoutBoard(v, mostMetadataVoters)
+	b := newLayoutBoard(v, p, mostMetadataVoters)
 	if v.Fits(table.Replicas, (*Node).available) {
 		b.absent = nil // The plan adds the other voters once it can.
 	}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	b := newBoard(v.withoutSickNodesIfPossible(mostMetadataVoters))
-=======
-	b := newBoard(v.withoutSickNodesIfPossible(mostMetadataVoters), p)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	group := groupOf(table.ID)
 	voters := b.complete(group, b.seedForJobs(mostMetadataVoters), mostMetadataVoters, anyNode)
 	if voters == nil || b.absent != nil && !v.canStart(mostMetadataVoters) {
@@ -173,8 +143,8 @@ func ReplicaLimit(m *cell.Map) int {
 
 // newLayoutBoard returns a board on which a range that the available nodes cannot hold gets absent ones too. It is then
 // like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/5360.
-func newLayoutBoard(v View, replicas int) *board {
-	b := newBoard(v.withoutSickNodesIfPossible(replicas))
+func newLayoutBoard(v View, p Policy, replicas int) *board {
+	b := newBoard(v.withoutSickNodesIfPossible(replicas), p)
 	b.absent = b.byDomain(func(n *Node) bool { return n.usable() && !n.available() })
 	return b
 }

@@ -46,7 +46,6 @@ const (
 // the budget before any status report shows it. That memory is only a convenience: a
 // new Planner works out what to do with whatever it finds half done.
 type Planner struct {
-<<<<<<< HEAD
 	policy     Policy
 	moves      map[cell.RangeID]move
 	splits     map[cell.RangeID]cell.Order
@@ -54,25 +53,10 @@ type Planner struct {
 	cutLinks   map[Link]time.Time        // When a move was last called off because of each.
 	shortSince map[cell.NodeID]time.Time // See noteShortages.
 	spareIDs   []cell.RangeID
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	policy    Policy
-	moves     map[cell.RangeID]move
-	splits    map[cell.RangeID]cell.Order
-	handovers map[cell.RangeID]handover
-	cutLinks  map[Link]time.Time // When a move was last called off because of each.
-	spareIDs  []cell.RangeID
-=======
-	policy    Policy
-	moves     map[cell.RangeID]move
-	splits    map[cell.RangeID]cell.Order
-	handovers map[cell.RangeID]handover
-	cutLinks  map[Link]time.Time // When a move was last called off because of each.
-	spareIDs  []cell.RangeID
 
 	// See surge.go.
 	surges     []measuredLoad
 	capacities map[cell.NodeID]measuredLoad
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // NewPlanner returns a Planner that has ordered nothing.
@@ -108,16 +92,14 @@ type round struct {
 	// they lead for now, while clients work off the backlog of one stall.
 	shaken map[cell.NodeID]bool
 
-	sharedBytes   sharing                          // See isCrowded.
-	shareLimit    uint64                           // The most that two nodes should share.
-	merges        map[cell.RangeID]cell.Generation // See cell.Order.MergeInto.
-	copysetCounts map[int]int                      // How many disjoint copysets of each size the nodes make. See fewestRanges.
+	sharedBytes   sharing     // See isCrowded.
+	shareLimit    uint64      // The most that two nodes should share.
+	copysetCounts map[int]int // How many disjoint copysets of each size the nodes make. See fewestRanges.
 }
 
 // Plan decides what should be under way. The most urgent work chooses first.
 func (p *Planner) Plan(now time.Time, v View) Plan {
 	r := &round{Planner: p, board: newBoard(v, p.policy), now: now, shaken: map[cell.NodeID]bool{}, copysetCounts: map[int]int{}}
-	r.merges = map[cell.RangeID]cell.Generation{}
 	p.forget(now, v)
 	p.noteShortages(now, v)
 	r.setBudget()
@@ -131,21 +113,13 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	r.colocateJobs()
 	r.resizeTables()
 	for _, table := range r.tables {
-<<<<<<< HEAD
 		if !table[0].holdsJobs() {
 			r.relieve(table)
 		}
 	}
 	for _, table := range r.tables {
-		if !r.split(table) && !table[0].holdsJobs() {
-			r.balance(table)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if !r.split(table) && !table[0].holdsJobs() {
-			r.balance(table)
-=======
 		if !r.split(table) && !table[0].holdsJobs() && r.balance(table) {
 			r.scatter(table)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
 	for i := range v.Ranges {
@@ -157,9 +131,6 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 		for _, table := range r.tables {
 			r.relay(table)
 		}
-	}
-	for _, table := range r.tables {
-		r.merge(table)
 	}
 	for i := range v.Ranges {
 		if order, ok := r.order(&v.Ranges[i]); ok {
@@ -191,8 +162,6 @@ func (r *round) order(rng *Range) (cell.Order, bool) {
 		order = split
 	} else if h := r.handovers[rng.ID]; h.to != 0 {
 		order.Lead = h.to
-	} else if left := r.merges[rng.ID]; left != 0 {
-		order.MergeInto = left
 	} else {
 		return order, false
 	}

@@ -28,11 +28,6 @@ type Policy struct {
 	SplitSize uint64 // Bytes.
 	SplitLoad int    // Commands a second.
 
-	// Merges lets neighbors merge, which undoes the splits of a surge, and gives a table from an earlier version few ranges
-	// too. It is no flag, and only the simulation sets it: `node trust` cannot yet bring back a range that was absorbed.
-	// Turn it on once that works. See journal/3352.
-	Merges bool
-
 	MovesPerCell int // Replicas being copied at once. Zero scales with the cell.
 	MovesPerNode int // Replicas being copied to or from one node at once.
 }

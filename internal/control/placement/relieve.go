@@ -25,7 +25,7 @@ func (p *Planner) noteShortages(now time.Time, v View) {
 //
 // A move that evens the table out starts at once. Any other waits for DeadAfter, in which the node may free some space.
 func (r *round) relieve(table []Range) {
-	if len(r.shortSince) == 0 || r.plan.Brake.Level == Stopped || r.repairIsQueued() {
+	if len(r.shortSince) == 0 || !r.mayBalance() {
 		return
 	}
 	for _, behindOnly := range []bool{true, false} { // A replica that cannot catch up leaves its range short of a copy.

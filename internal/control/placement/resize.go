@@ -21,7 +21,7 @@ func (r *round) resizeTo(rng *Range, size int) {
 	} else if r.plan.Brake.Level == Stopped {
 		return
 	}
-	if to := r.complete(rng.table(), voters, size, func(n *Node) bool { return r.receives(n) && n.worthFilling(rng) }); to != nil {
+	if to := r.complete(rng.table(), voters, size, func(n *Node) bool { return r.receivesUnhurried(n) && n.worthFilling(rng) }); to != nil {
 		r.startMove(rng, to)
 	}
 }

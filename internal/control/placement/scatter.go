@@ -146,5 +146,5 @@ func (r *round) staysEven(a, b *Range, x, y cell.NodeID) bool {
 
 func (r *round) takes(id cell.NodeID, rng *Range) bool {
 	n := r.node(id)
-	return r.receives(n) && r.hasRoom(n, rng)
+	return r.receivesUnhurried(n) && r.hasRoom(n, rng)
 }

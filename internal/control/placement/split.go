@@ -60,7 +60,6 @@ func (r *round) split(table []Range) (growing bool) {
 	return growing
 }
 
-<<<<<<< HEAD
 // canCopyBacklog reports whether a range's live nodes have room for a second copy of its backlog, besides those of the
 // splits under way, and notes those that do not. A node that runs out of space in a split applies nothing more, for any range.
 func (r *round) canCopyBacklog(rng *Range) bool {
@@ -89,8 +88,8 @@ func (r *round) backlogsBeingCopied(node cell.NodeID) (size uint64) {
 		}
 	}
 	return size
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+}
+
 // fewestRanges returns how many ranges a table needs to go round the nodes.
 func (r *round) fewestRanges(table []Range) int {
 	if !r.policy.followsLoad() {
@@ -120,7 +119,6 @@ func (b *board) exceeds(bounds keyspace.Bounds, share float64) bool {
 
 func (r *Range) holdsUserData() bool {
 	return r.ID != cell.GroupRange && r.Bounds.Table != fleet.StreamTable && !r.holdsJobs()
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // seam returns where a range of a copy reaches out of one of the copy's parts.

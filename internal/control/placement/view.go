@@ -111,14 +111,11 @@ type Range struct {
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
 
-<<<<<<< HEAD
-	LargeBacklog uint64 // See cell.ReplicaStatusReport.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	// RecentLoad is like Load, but over the last few seconds. So it is known sooner after a split or a change of leader.
 	RecentLoad    int
 	HasRecentLoad bool
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+
+	LargeBacklog uint64 // See cell.ReplicaStatusReport.
 }
 
 // A Link joins a voter and a node that is to receive a copy of its range.

@@ -70,7 +70,7 @@ type Table struct {
 	Replicas int              `json:"replicas"`
 	Changed  uint64           `json:"changed,omitempty"`
 
-	Resized bool `json:"resized,omitempty"` // Some ranges may not have that many: Replicas was altered, or a domain was dead.
+	Resized bool `json:"resized,omitempty"` // Some ranges may not have that many: Replicas was altered.
 
 	Feed changefeed.Settings `json:"feed,omitzero"` // Only in a cell that stands alone.
 

@@ -122,7 +122,6 @@ func (a *app) restore(ctx context.Context, r *backup.Restore, dryRun bool) error
 	return a.say(object, "Backup %s is restored: %s.", m.ID, backupSummary(m))
 }
 
-<<<<<<< HEAD
 // restoreFailure leaves an error as a refusal only if the run has changed nothing.
 func restoreFailure(err error) error {
 	switch {
@@ -137,8 +136,8 @@ func restoreFailure(err error) error {
 		return stopped
 	}
 	return err
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+}
+
 func (a *app) abandonRestoreCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "abandon", Short: "Give up a restore that cannot be finished; the keys that it stored stay", Args: cobra.NoArgs,
@@ -155,7 +154,6 @@ func (a *app) abandonRestoreCommand() *cobra.Command {
 			}))
 		},
 	}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func (a *app) backupOptions(cmd *cobra.Command) *backup.Options {

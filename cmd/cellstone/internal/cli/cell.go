@@ -10,12 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-<<<<<<< HEAD
-	"github.com/cellstone/cellstone/internal/model/fleet"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	"github.com/cellstone/cellstone/internal/deploy"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 

@@ -105,10 +105,7 @@ func (s *nodeSalvage) run(ctx context.Context) error {
 func (s *nodeSalvage) forgetAll(ctx context.Context, checkpoints []adminapi.Checkpoint) error {
 	req := s.request
 	for _, c := range checkpoints {
-		req.ID, req.ComparedAt = c.ID, nil
-		if s.compares(c) {
-			req.ComparedAt = &c.ReplicaEpoch
-		}
+		req.ID = c.ID
 		if err := adminapi.MethodForgetCheckpoint.Do(ctx, s.target, req); err != nil {
 			return err
 		}
@@ -118,12 +115,7 @@ func (s *nodeSalvage) forgetAll(ctx context.Context, checkpoints []adminapi.Chec
 
 // compares reports whether the list leaves out the rows of a checkpoint that its table has.
 func (s *nodeSalvage) compares(c adminapi.Checkpoint) bool {
-<<<<<<< HEAD
 	return !s.all && !c.Internal && !c.TableLost
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-	return !s.all && !s.acceptLoss && !c.Internal
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // droppedRows reads a checkpoint. It compares the rows as a client would, so it finds their home wherever that is now.
@@ -141,14 +133,7 @@ func (s *nodeSalvage) droppedRows(ctx context.Context, c adminapi.Checkpoint) (d
 			return nil, err
 		}
 		if s.compares(c) {
-<<<<<<< HEAD
-			if page.Rows, err = withoutKept(ctx, store.Table(c.Table), page.Rows); err != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if !s.all && !c.Internal {
-			if page.Rows, err = withoutKept(ctx, store.Table(c.Table), page.Rows); err != nil {
-=======
 			if page.Rows, err = withoutKept(ctx, store, page.Rows); err != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 				return nil, classify(err).advise("Table %s could not be read. --all lists the rows without comparing them.", c.Table)
 			}
 		}
