@@ -52,47 +52,6 @@ type Config struct {
 	Stored func(serial uint64, m *fleet.Map)
 }
 
-<<<<<<< HEAD
-const stateFormat = 1
-
-type state struct {
-	Serial uint64    `json:"serial"`
-	Map    fleet.Map `json:"map"`
-
-	// Strays are kept until the map has retired copies for them. See fleet.Span.Strands. AwaitsCutFrom keeps others for a while.
-	Strays []fleet.Span `json:"strays,omitempty"`
-
-	// LoneHomes become Strays once their copies are no longer standbys. See lonehomes.go.
-	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
-
-	// Unplaced name the copies that this cell had when it was forgotten, each as a home. See unplaced.go.
-	Unplaced []fleet.Span `json:"unplaced,omitempty"`
-
-	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
-
-	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.
-}
-
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-const stateFormat = 1
-
-type state struct {
-	Serial uint64    `json:"serial"`
-	Map    fleet.Map `json:"map"`
-
-	// Strays are kept until the map has retired copies for them. See fleet.Span.Strands. AwaitsCutFrom keeps others for a while.
-	Strays []fleet.Span `json:"strays,omitempty"`
-
-	// LoneHomes become Strays once their copies are no longer standbys. See lonehomes.go.
-	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
-
-	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
-
-	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.
-}
-
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 // A Manager lasts for as long as its record is its own.
 type Manager struct {
 	config   Config
@@ -206,16 +165,8 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 		return nil
 	}
 	loneHomes, replaced := e.reviewLoneHomes(merged)
-<<<<<<< HEAD
 	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced, e.lastCopies(merged)), func(old fleet.Span) bool {
-		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced), func(old fleet.Span) bool {
-		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
-=======
-	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced), func(old fleet.Span) bool {
 		return merged.HasDropped(old.Table, old.Incarnation) || !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			return s.Strands(old) || s.AwaitsCutFrom(old)
 		})
 	})

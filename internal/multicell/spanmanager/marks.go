@@ -98,7 +98,10 @@ func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary 
 }
 
 // markEvery returns the pause between two assignments of a home. The writes of that time can be lost unnoticed.
-func (e *Manager) markEvery() time.Duration {
+func (e *Manager) markEvery(s fleet.Span) time.Duration {
+	if table, _ := e.fleet.Table(s.Table); table.Shards > 0 {
+		return fleet.RenewEvery // For a fresh LastWrite in each report.
+	}
 	return min(max(fleet.RenewEvery, time.Duration(len(e.config.Cell.CellMap().Ranges))*timePerMark), reassignEvery)
 }
 

@@ -115,31 +115,15 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	if w.Unchecked != 0 {
 		w.RetiredCopy = w.Checked(0) // It may turn out to be ahead.
 	}
-<<<<<<< HEAD
-	var answer eval.Salvaged
-	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: cursor.Place, NewHome: w.NewHome.Table}
-	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.Doubted || w.newHomeMayLackEarlierEpochs()
-	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
-	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
-		return page, w.errNotRetired()
+	answer, uncertain, err := e.readRetired(t, w, cursor.Place)
+	if err != nil {
+		return page, err
 	}
 	compares := w.CutKnown && !w.Whole && !(w.Table == cursor.Table && cursor.NoHome)
 	if (w.Ahead || w.Doubted) && compares {
 		if answer.Writes, compares = withoutKept(t, w, answer.Writes); !compares && !cursor.AllowUncertain {
 			return page, w.errNoHome()
 		}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	var answer eval.Salvaged
-	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: cursor.Place, NewHome: w.NewHome.Table}
-	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.newHomeMayLackEarlierEpochs()
-	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
-	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
-		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
-=======
-	answer, uncertain, err := e.readRetired(t, w, cursor.Place)
-	if err != nil {
-		return page, err
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial, Uncertain: uncertain}
 	for i := range page.Writes {
@@ -162,10 +146,10 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 // readRetired reads a page from the first range of a retired part. It reports whether that may list writes that were kept.
 func (e *Manager) readRetired(t *actor.Task, w retiredPart, place []byte) (answer eval.Salvaged, uncertain bool, _ error) {
 	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: place, NewHome: w.NewHome.Table}
-	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.newHomeMayLackEarlierEpochs()
+	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.Doubted || w.newHomeMayLackEarlierEpochs()
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
-		return answer, false, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
+		return answer, false, w.errNotRetired()
 	}
 	return answer, !w.CutKnown || w.Uncertain || w.Ahead || req.Whole || answer.Uncertain, nil
 }

@@ -18,6 +18,9 @@ type state struct {
 	// LoneHomes become Strays once their copies are no longer standbys. See lonehomes.go.
 	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
 
+	// Unplaced name the copies that this cell had when it was forgotten, each as a home. See unplaced.go.
+	Unplaced []fleet.Span `json:"unplaced,omitempty"`
+
 	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
 
 	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.

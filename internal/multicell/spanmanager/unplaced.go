@@ -50,9 +50,12 @@ type unplacedPart struct {
 	bounds keyspace.Bounds
 }
 
-// partsOf leaves out the parts that have been given a place after all.
+// partsOf leaves out the parts that have been given a place after all, and those of dropped tables.
 func (e *Manager) partsOf(unplaced ...fleet.Span) (parts []unplacedPart) {
 	for _, old := range unplaced {
+		if e.fleet.HasDropped(old.Table, old.Incarnation) {
+			continue
+		}
 		for _, s := range e.fleet.Spans {
 			s, _ = s.SetAside(e.record.Value.Strays)
 			for _, part := range s.Unplaced(old, e.config.Name) {
