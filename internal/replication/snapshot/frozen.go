@@ -17,9 +17,6 @@ const (
 	// maxRowPieces makes the pieces of the largest range 256 MiB, which is what a lost connection can waste.
 	maxRowPieces = 256
 
-	// MaxPieces bounds store.Piece.Of.
-	MaxPieces = store.MinPieces + maxRowPieces
-
 	maxPiecesOut = 8 // Of one node, at once.
 
 	// keptFor is how long both sides keep a copy that has begun, without a word from the other.
@@ -29,6 +26,9 @@ const (
 	// every offer, and must not make its peers' logs grow.
 	firstFetch = stallLimit / 4
 )
+
+// MaxPieces bounds store.Piece.Of.
+var MaxPieces = store.MinPieces + maxRowPieces
 
 // A frozen replica is kept as it was at one entry, for other nodes to fetch.
 type frozen struct {

@@ -106,26 +106,8 @@ func (r *Receiver) NoRoomFor() (ranges []cell.RangeID) {
 func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 	i := slices.IndexFunc(r.transfers, func(t *incoming) bool { return t.id == m.Transfer })
 	switch {
-<<<<<<< HEAD
-	case i < 0 && m.Step == Offer && r.accepts(m.State) && r.fits(m):
-		t := &incoming{id: m.Transfer, from: from, state: m.State, size: m.Size, needed: m.Needed}
-		t.staged = r.store.Import(r.node.Random(), *m.State)
-		r.transfers = append(r.transfers, t)
-		delete(r.tooLarge, m.State.Range.ID)
-		r.answer(t, Pull)
-	case i < 0 && m.Step == Offer && r.isFreeFor(m.State) && !r.installer.Wants(m.State):
-		r.node.SendSnapshotMessage(from, &Message{Step: Unwanted, Transfer: m.Transfer})
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	case i < 0 && m.Step == Offer && r.accepts(m.State) && r.fits(m):
-		t := &incoming{id: m.Transfer, from: from, state: m.State, size: m.Size, needed: m.Needed}
-		t.staged = r.store.Import(r.node.Random(), *m.State)
-		r.transfers = append(r.transfers, t)
-		delete(r.tooLarge, m.State.Range.ID)
-		r.answer(t, Pull)
-=======
 	case i < 0 && m.Step == Offer:
 		r.consider(from, m)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	case i < 0:
 		r.node.SendSnapshotMessage(from, &Message{Step: Declined, Transfer: m.Transfer})
 	case m.Step == Busy || m.Step == Absent:
@@ -137,23 +119,13 @@ func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 	}
 }
 
-<<<<<<< HEAD
-func (r *Receiver) accepts(state *store.State) bool {
-	return r.isFreeFor(state) && r.installer.Wants(state)
-}
-
-func (r *Receiver) isFreeFor(state *store.State) bool {
-	sameRange := func(t *incoming) bool { return t.state.Range.ID == state.Range.ID }
-	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (r *Receiver) accepts(state *store.State) bool {
-	sameRange := func(t *incoming) bool { return t.state.Range.ID == state.Range.ID }
-	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange) && r.installer.Wants(state)
-=======
 func (r *Receiver) consider(from cell.NodeID, offer *Message) {
 	r.dropSuperseded(offer)
+	answer := Declined
 	switch state := offer.State; {
-	case !r.hasPlaceFor(offer) || !r.installer.Wants(state):
+	case !r.hasPlaceFor(offer):
+	case !r.installer.Wants(state):
+		answer = Unwanted
 	case !r.fits(offer):
 		if r.sizeOf(offer) >= r.room(state, offer.Needed) {
 			r.tooLarge[state.Range.ID] = refusal{size: r.sizeOf(offer), until: r.node.Now() + overrunKept}
@@ -166,7 +138,7 @@ func (r *Receiver) consider(from cell.NodeID, offer *Message) {
 	case offer.Piece.Valid(state.Range.Bounds):
 		r.assemble(offer)
 	}
-	r.node.SendSnapshotMessage(from, &Message{Step: Declined, Transfer: offer.Transfer})
+	r.node.SendSnapshotMessage(from, &Message{Step: answer, Transfer: offer.Transfer})
 }
 
 func (r *Receiver) admit(offer *Message) *arrival {
@@ -191,7 +163,6 @@ func (r *Receiver) hasPlaceFor(offer *Message) bool {
 		}
 	}
 	return ahead < maxActive && len(r.arrivals) < 2*maxActive
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // fits reports whether the disk has room for an offered snapshot, beside the rest of those that are under way.

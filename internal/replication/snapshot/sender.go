@@ -16,14 +16,11 @@ type Request struct {
 	Repair bool // Count it as repair, not as balancing.
 	Needed bool // The range has no majority without that replica.
 
-<<<<<<< HEAD
-	Unwanted bool // In a request that has finished: the transfer ended with that step.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	// Only a leader sets these, and only it offers copies in pieces.
 	LogStart    uint64 // Its log has every entry after this.
 	OldestOffer uint64 // The lowest index of a frozen replica that it may offer.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+
+	Unwanted bool // In a request that has finished: the transfer ended with that step.
 }
 
 // A Sender serves a node's outgoing snapshots, in order, at a bounded rate.
@@ -76,20 +73,12 @@ func (s *Sender) Send(req Request) {
 	}
 }
 
-<<<<<<< HEAD
-// Receive takes a Pull, Installed, Declined or Unwanted.
-func (s *Sender) Receive(m *Message) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// Receive takes a Pull, Installed or Declined.
-func (s *Sender) Receive(m *Message) {
-=======
-// Receive takes a Fetch, Pull, Installed or Declined.
+// Receive takes a Fetch, Pull, Installed, Declined or Unwanted.
 func (s *Sender) Receive(from cell.NodeID, m *Message) {
 	if m.Step == Fetch {
 		s.fetch(from, m)
 		return
 	}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	i := slices.IndexFunc(s.transfers, func(t *outgoing) bool { return t.id == m.Transfer && !t.failed })
 	if i < 0 {
 		return

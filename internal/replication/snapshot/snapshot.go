@@ -55,16 +55,12 @@ const (
 	LastChunk
 	Installed
 	Declined
-<<<<<<< HEAD
 	Unwanted // As Declined, but the receiver would not take it even if it were idle.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	Fetch
 	Busy   // It answers a Fetch.
 	Absent // It answers a Fetch: the node has no such frozen replica.
 
 	LastStep = Absent
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 )
 
 // ForReceiver reports whether a Receiver takes messages with this step. A Sender takes the others.

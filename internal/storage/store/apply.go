@@ -24,9 +24,6 @@ type Update struct {
 	// Discarded is set instead of Right if the replica deletes what a split takes from it.
 	Discarded *keyspace.Bounds
 
-	// Absorbed is the tombstone of the right neighbor, if the replica has taken over its keys.
-	Absorbed *cell.Range
-
 	// Erase deletes the replica and its data instead. It leaves Tombstone
 	// behind, if that is set.
 	Erase     bool
@@ -49,8 +46,6 @@ func (s *Store) Apply(updates []Update) (err error) {
 			_, err = s.buffer(u)
 		case len(u.Revived) > 0:
 			err = s.carve(u)
-		case u.Absorbed != nil:
-			err = s.merge(u)
 		case u.Erase:
 			err = s.erase(u.State.Range, u.Tombstone)
 		default:
@@ -90,12 +85,6 @@ func (s *Store) buffer(u *Update) (*holding, error) {
 // reshape goes straight to the tree. Other replicas' updates may rest on it, and
 // after a crash none of those may be there without it.
 func (s *Store) reshape(u *Update) error {
-	hasManyUndated := func(h *holding) bool {
-		return h.id == u.State.Range.ID && h.buffers[active] != nil && h.buffers[active].undated >= manyUndated
-	}
-	if err := s.spillIf(hasManyUndated); err != nil {
-		return err
-	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if u.Right != nil {

@@ -75,7 +75,17 @@ func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bo
 	}
 }
 
-<<<<<<< HEAD
+// backlogStartAfter returns what a holding's backlogStart becomes once the tree has the buffer.
+func (b *buffer) backlogStartAfter(start kv.Timestamp) kv.Timestamp {
+	if b.trimmed {
+		start = max(start, b.floor+1)
+	}
+	for _, entry := range b.backlog {
+		start = min(start, entry.clock)
+	}
+	return start
+}
+
 // backlogBatchSize is how much of a backlog a split copies in one batch.
 const backlogBatchSize = 8 << 20
 
@@ -108,26 +118,6 @@ func (s *Store) copyBacklogAhead(left keyspace.Bounds, right *State) (copied str
 // copyBacklog gives the right side of a split its own, apart from what is copied already. The batch must be indexed.
 func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds, copied stretch) error {
 	add := func(_, entry []byte) bool {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// copyBacklog gives the right side of a split its own. The batch must be indexed.
-func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds) error {
-	return walk(batch, backlogAfter(left, 0), func(_, entry []byte) bool {
-=======
-// backlogStartAfter returns what a holding's backlogStart becomes once the tree has the buffer.
-func (b *buffer) backlogStartAfter(start kv.Timestamp) kv.Timestamp {
-	if b.trimmed {
-		start = max(start, b.floor+1)
-	}
-	for _, entry := range b.backlog {
-		start = min(start, entry.clock)
-	}
-	return start
-}
-
-// copyBacklog gives the right side of a split its own. The batch must be indexed.
-func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds) error {
-	return walk(batch, backlogAfter(left, 0), func(_, entry []byte) bool {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		batch.Set(backlogKey(right, eval.ClockOf(entry)), entry, nil)
 		return true
 	}

@@ -25,20 +25,9 @@ type buffer struct {
 	byKey    index
 	expiring bool // Some change bears on the index of expiries.
 
-<<<<<<< HEAD
-	retries   list[slotted]      // Every one, so that replicas agree wherever their buffers end.
+	retries   list[item]         // Every one, so that replicas agree wherever their buffers end.
 	byID      index              // Followers keep it too, or a new leader would begin by indexing a whole buffer.
 	clearedAt [eval.AllSlots]int // One more than the retries before the slot's last clearing; zero for none.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	retries   list[slotted]   // Every one, so that replicas agree wherever their buffers end.
-	byID      index           // Followers keep it too, or a new leader would begin by indexing a whole buffer.
-	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
-=======
-	retries   list[item] // Every one, so that replicas agree wherever their buffers end.
-	byID      index      // Followers keep it too, or a new leader would begin by indexing a whole buffer.
-	undated   int
-	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	kept    []eval.Change // For a backup. No key is kept twice for one cut.
 	dropped bool          // Those that were kept before these are void.
@@ -53,7 +42,8 @@ type buffer struct {
 type entry struct {
 	encoded []byte
 	clock   kv.Timestamp
-	slot    int // Of its retry records.
+
+	slot, lastingSlot uint8 // Of its retry records.
 }
 
 // An item says where a change or a retry record is encoded. It is small and has no pointer, because a buffer has a
@@ -67,7 +57,8 @@ type item struct {
 const (
 	itemExpires     = 1 << 31 // The change's row has an expiry.
 	itemWasExpiring = 1 << 30 // The change is WasExpiring, or one that it has replaced was.
-	itemFlags       = itemExpires | itemWasExpiring
+	itemLasting     = 1 << 29 // The retry record is Lasting.
+	itemFlags       = itemExpires | itemWasExpiring | itemLasting
 )
 
 // A parsedEntry is the effects of an entry, with the offset of each change and then of each retry record.
@@ -104,50 +95,18 @@ const rowOverhead = 112
 const prefetchGroup = 32
 
 // add takes an entry, both parsed and as it was.
-<<<<<<< HEAD
-func (b *buffer) add(e *eval.Effects, encoded []byte) {
-	items := b.changes.length + b.retries.length
-	window := &e.Meta.Window
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (b *buffer) add(e *eval.Effects, encoded []byte) {
-	items := b.changes.length + b.retries.length
-	slot := e.Meta.Window.Slot
-=======
 func (b *buffer) add(e *parsedEntry, encoded []byte) {
 	items, number := b.changes.length+b.retries.length, uint32(b.entries.length)
-	b.entries.add(entry{encoded, e.Meta.Clock, e.Meta.Window.Slot})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	window := &e.Meta.Window
+	b.entries.add(entry{encoded, e.Meta.Clock, uint8(window.SlotFor(false)), uint8(window.SlotFor(true))})
 	if e.ClearSlot {
-<<<<<<< HEAD
 		b.clearedAt[window.SlotFor(false)] = b.retries.length + 1
 	}
 	if e.ClearOwnIDSlot {
 		b.clearedAt[window.SlotFor(true)] = b.retries.length + 1
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		b.clearedAt[slot] = b.retries.length + 1
-=======
-		b.clearedAt[e.Meta.Window.Slot] = b.retries.length + 1
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	b.addChanges(e, number)
 	b.addRetries(e, number)
-	for i := range e.Retries {
-		if !e.Retries[i].ID.Dated() {
-			b.undated++
-		}
-	}
-<<<<<<< HEAD
-	for _, retry := range e.Retries {
-		b.retries.add(slotted{retry, window.SlotFor(retry.Lasting)})
-		b.byID.add(hashOfID(retry.Position, retry.ID))
-	}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for _, retry := range e.Retries {
-		b.retries.add(slotted{retry, slot})
-		b.byID.add(hashOfID(retry.Position, retry.ID))
-	}
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if e.DropKept {
 		b.kept, b.dropped = nil, true
 	}
@@ -183,7 +142,7 @@ func (b *buffer) addRetries(e *parsedEntry, number uint32) {
 		for j := i; i%prefetchGroup == 0 && j < min(i+prefetchGroup, len(hashes)); j++ {
 			b.byID.prefetch(hashes[j])
 		}
-		b.retries.add(item{e.Retries[i].Position, number, offsets[i]})
+		b.retries.add(item{e.Retries[i].Position, number, offsets[i] | uint32(codec.Flag(e.Retries[i].Lasting, itemLasting))})
 		b.byID.add(hash)
 	}
 }
@@ -221,7 +180,14 @@ func (b *buffer) changeOf(it item) eval.Change {
 
 func (b *buffer) retryOf(it item) eval.Retry { return eval.ReadRetry(codec.NewReader(b.encoding(it))) }
 
-func (b *buffer) slotOf(it item) int { return b.entries.at(int(it.entry)).slot }
+// slotOf returns a retry record's slot, among eval.AllSlots.
+func (b *buffer) slotOf(it item) int {
+	e := b.entries.at(int(it.entry))
+	if it.offset&itemLasting != 0 {
+		return int(e.lastingSlot)
+	}
+	return int(e.slot)
+}
 
 func (b *buffer) prefetch(it item, size int) { cpucache.PrefetchBytes(b.encoding(it), size) }
 
@@ -270,38 +236,19 @@ func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *item 
 	return nil
 }
 
-<<<<<<< HEAD
-// findRetry returns an ID's best record, from a slot that has not been cleared since, or nil.
-func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) (best []byte) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// findRetry returns an ID's record, from a slot that has not been cleared since.
-func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) ([]byte, bool) {
-=======
-// findRetry returns an ID's latest record, from a slot that has not been cleared since.
-func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) (record []byte, found bool) {
-	latest := -1
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+// findRetry settles each slot for which the buffer has the last word on an ID. Newer buffers must be asked first.
+func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, found *slotRecords) {
+	var latest [eval.AllSlots]int // One more than the record's place.
 	for i := range b.byID.candidates(hashOfID(p, id)) {
-<<<<<<< HEAD
-		if r := b.retries.at(i); r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
-			best = eval.BetterRecord(best, r.Record)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if r := b.retries.at(i); r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
-			return r.Record, true
-=======
 		it := *b.retries.at(i)
-		if r := b.retryOf(it); i > latest && r.Position == p && r.ID == id && b.keeps(i) && !cleared[b.slotOf(it)] {
-			record, latest = r.Record, i
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		r, slot := b.retryOf(it), b.slotOf(it)
+		if r.Position == p && r.ID == id && b.keeps(i) && !found.settled[slot] && i >= latest[slot] {
+			found.records[slot], latest[slot] = r.Record, i+1
 		}
 	}
-<<<<<<< HEAD
-	return best
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return nil, false
-=======
-	return record, latest >= 0
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	for slot, at := range b.clearedAt {
+		found.settled[slot] = found.settled[slot] || at > 0 || latest[slot] > 0
+	}
 }
 
 // keeps reports whether a retry record has outlived every clearing of its slot.

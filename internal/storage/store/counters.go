@@ -21,33 +21,15 @@ type counters struct {
 type counterSet [counterSetSize]byte
 
 // A row is a byte with its length, its name, its version, its expiry if the first byte has a flag, and its value.
+// The version is negated if the row is Carried.
 const (
 	counterSetSize = 128
 	maxCachedValue = 31
 
-<<<<<<< HEAD
-type counter struct {
-	name    counterName
-	version kv.Version
-	expires kv.Timestamp
-	size    uint8
-	carried bool
-	value   [30]byte
-}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-type counter struct {
-	name    counterName
-	version kv.Version
-	expires kv.Timestamp
-	size    uint8
-	value   [31]byte
-}
-=======
 	versionAt  = 1 + 8 + 5
 	valueAt    = versionAt + 8
 	expiryFlag = 0x80
 )
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 // A counterName stands for a key, in one life of its replica. With the 104 secret bits that the cache keeps,
 // two that are equal by chance are far rarer than a fault in the memory that holds them.
@@ -121,23 +103,20 @@ func (cs *counters) get(name counterName) (eval.Row, bool) {
 	if end == start {
 		return eval.Row{}, false
 	}
-<<<<<<< HEAD
-	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires, Carried: c.carried}, true
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires}, true
-=======
 	encoded := append(make([]byte, 0, counterSetSize/2), set[start:end]...)
 	if start > 0 {
 		copy(set[len(encoded):], set[:start])
 		copy(set[:], encoded)
 	}
 	row, value := eval.Row{Version: kv.Version(binary.LittleEndian.Uint64(encoded[versionAt:]))}, encoded[valueAt:]
+	if row.Version < 0 {
+		row.Version, row.Carried = -row.Version, true
+	}
 	if encoded[0]&expiryFlag != 0 {
 		row.Expires, value = kv.Timestamp(binary.LittleEndian.Uint64(value)), value[8:]
 	}
 	row.Value = append([]byte(nil), value...)
 	return row, true
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // note says what the tree holds for a key, and reports whether the cache has taken it.
@@ -147,22 +126,15 @@ func (cs *counters) note(name counterName, row eval.Row, exists bool) bool {
 	if end > start {
 		set.remove(start, end)
 	}
-<<<<<<< HEAD
-	if fits {
-		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value)), carried: row.Carried}
-		copy(c.value[:], row.Value)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if fits {
-		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value))}
-		copy(c.value[:], row.Value)
-=======
 	if !exists || len(row.Value) > maxCachedValue {
 		return false
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	encoded := make([]byte, valueAt, counterSetSize/2)
 	binary.LittleEndian.PutUint64(encoded[versionAt-8:], name[0])
 	binary.LittleEndian.PutUint64(encoded[1:], name[1])
+	if row.Carried {
+		row.Version = -row.Version
+	}
 	binary.LittleEndian.PutUint64(encoded[versionAt:], uint64(row.Version))
 	if row.Expires != 0 {
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(row.Expires))

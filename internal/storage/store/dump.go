@@ -21,8 +21,7 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 		if len(place) >= dataPrefixSize && bytes.Compare(e.start, place) < 0 && bytes.Compare(place, e.end) < 0 {
 			e.start = place
 		}
-		switch sec := section(e.start[0]); {
-		case sec == sectionBacklog || sec == sectionKept || sec == sectionFeedHeads || sec.holdsSortedPacks():
+		switch sec := e.section(); {
 		case sec == sectionExpiries:
 			err = s.Settle(bounds) // Only the tree has records in order. Paging through the rows has kept the buffer small.
 		case bytes.Compare(e.end, place) <= 0:
@@ -30,8 +29,8 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 			next, err = d.pairs(s.latest(bounds, e))
 		case sec.holdsPacks():
 			next, err = d.packs(sec, bounds, place)
-		default:
-			next, err = d.undated(e)
+		case sec.holdsRetries():
+			next, err = d.pairs(s.pairs(e))
 		}
 		if next != nil || err != nil {
 			break
@@ -70,13 +69,6 @@ func (d *dump) pairs(pairs iter.Seq2[pair, error]) (next []byte, err error) {
 	return nil, nil
 }
 
-func (d *dump) undated(e extent) (next []byte, err error) {
-	var snapshot *pebble.Snapshot
-	defer d.store.retryFiles.Pin(func() { snapshot = d.store.db.NewSnapshot() })()
-	next, err = d.pairs(copies(func(visit func(key, value []byte) bool) error { return d.store.walkData(snapshot, e, visit) }))
-	return next, errors.Join(err, snapshot.Close())
-}
-
 func (d *dump) pair(pair pair) error {
 	p, key := splitDataKey(pair.key)
 	if section(pair.key[0]) == sectionRows {
@@ -85,7 +77,7 @@ func (d *dump) pair(pair pair) error {
 		return err
 	}
 	r := codec.NewReader(key)
-	lasting := section(pair.key[0]) >= retrySection(eval.Slots)
+	lasting := section(pair.key[0]).holdsLastingRetries()
 	d.into.Retries = append(d.into.Retries, eval.Retry{Position: p, ID: kv.ReadRequestID(r), Record: pair.value, Lasting: lasting})
 	return r.Finish()
 }

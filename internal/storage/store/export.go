@@ -32,14 +32,28 @@ func (s *Store) Export(id cell.RangeID) (*Export, error) {
 		return nil, err
 	}
 	s.yield(ExportBegun)
-	e := &Export{store: s, digest: xxhash.New()}
-	e.unpin = s.retryFiles.Pin(func() { e.snapshot = s.db.NewSnapshot() })
+	e := s.newExport()
 	state, held, err := readState(e.snapshot, id)
 	if !held || err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
-	e.State, e.piece, e.left = state, state.Range.Bounds, extentsOf(state.Range.Bounds)
-	return e, nil
+	return e.of(state), nil
+}
+
+// ExportSettled is Export for a replica that was given this state, and then settled, and has not changed since. It does
+// not touch the disk, so an event loop may call it.
+func (s *Store) ExportSettled(state State) *Export { return s.newExport().of(state) }
+
+func (s *Store) newExport() *Export {
+	e := &Export{store: s, digest: xxhash.New()}
+	e.unpin = s.retryFiles.Pin(func() { e.snapshot = s.db.NewSnapshot() })
+	return e
+}
+
+func (e *Export) of(state State) *Export {
+	whole := state.Range.Bounds
+	e.State, e.piece, e.left = state, whole, exportedExtents(whole, whole)
+	return e
 }
 
 // Narrow has a new export sum up only what the replica has within a piece. Its chunks are then not fit for an Import.
@@ -49,33 +63,19 @@ func (e *Export) Narrow(piece keyspace.Bounds) {
 		return
 	}
 	e.piece.First, e.piece.Last = max(piece.First, whole.First), min(piece.Last, whole.Last)
-	e.left = extentsOf(e.piece)
+	e.left = exportedExtents(whole, e.piece)
 	for i := range e.left {
-		if sec := section(e.left[i].start[0]); sec.holdsPacks() { // An earlier pack of the stripe may reach into the piece.
+		if sec := e.left[i].section(); sec.holdsPacks() { // An earlier pack of the stripe may reach into the piece.
 			e.left[i].start = dataKey(nil, sec, whole.Table, max(e.piece.First&^stripeMask, whole.First), nil)
 		}
 	}
-<<<<<<< HEAD
-	return newExport(state, snapshot), nil
-}
-
-// ExportSettled is Export for a replica that was given this state, and then settled, and has not changed since. It does
-// not touch the disk, so an event loop may call it.
-func (s *Store) ExportSettled(state State) *Export { return newExport(state, s.db.NewSnapshot()) }
-
-func newExport(state State, snapshot *pebble.Snapshot) *Export {
-	return &Export{State: state, snapshot: snapshot, left: exportedExtents(state.Range.Bounds), digest: xxhash.New()}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return &Export{State: state, snapshot: snapshot, left: extentsOf(state.Range.Bounds), digest: xxhash.New()}, nil
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Next returns the next keys and values: at least size bytes, or all the rest.
 func (e *Export) Next(size int) (chunk []byte, err error) {
 	for len(e.left) > 0 && len(chunk) < size && err == nil {
 		finished := true
-		walked := e.store.walkData(e.snapshot, e.left[0], func(key, value []byte) bool {
+		walked := walk(e.snapshot, e.left[0], func(key, value []byte) bool {
 			if finished = len(chunk) < size; finished {
 				chunk, err = e.add(chunk, key, value)
 			} else {

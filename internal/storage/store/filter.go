@@ -24,7 +24,7 @@ func (s *Store) WarmingUp() bool { return s.warmingUp.Load() }
 func filterPriority(smallest, largest []byte) int {
 	covers := func(first, last section) bool { return section(smallest[0]) <= last && first <= section(largest[0]) }
 	switch {
-	case covers(retrySection(0), retrySection(eval.Slots-1)):
+	case covers(retrySection(0), retrySection(eval.AllSlots-1)):
 		return 2
 	case covers(sectionRows, sectionRows):
 		return 1
@@ -46,62 +46,26 @@ func filterHashes(batch *pebble.Batch) (hashes []uint64, sections tablefilter.Se
 	}
 }
 
-<<<<<<< HEAD
-// eachKey lends visit every key within bounds that belongs in a filter. It reads no large value.
-func (s *Store) eachKey(ctx context.Context, bounds keyspace.Bounds, visit func([]byte)) error {
-	sections := []section{sectionRows}
-	for slot := range eval.AllSlots {
-		sections = append(sections, retrySection(slot))
-	}
-	for _, sec := range sections {
-		rest := extentOf(sec, bounds)
-		for rest.start != nil && ctx.Err() == nil {
-			next, err := s.visitSomeKeys(rest, visit)
-			if err != nil {
-				return err
-			}
-			rest.start = next
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// eachKey lends visit every key within bounds that belongs in a filter. It reads no large value.
-func (s *Store) eachKey(ctx context.Context, bounds keyspace.Bounds, visit func([]byte)) error {
-	sections := []section{sectionRows}
-	for slot := range eval.Slots {
-		sections = append(sections, retrySection(slot))
-	}
-	for _, sec := range sections {
-		rest := extentOf(sec, bounds)
-		for rest.start != nil && ctx.Err() == nil {
-			next, err := s.visitSomeKeys(rest, visit)
-			if err != nil {
-				return err
-			}
-			rest.start = next
-=======
 // lacksRow reports whether the filters show that the tree lacks a row.
 func (s *Store) lacksRow(k Key, mayRead bool) bool {
 	var scratch [128]byte
 	return s.filters.Lacks(dataKey(scratch[:0], sectionRows, k.Table, k.Position, k.Key), mayRead)
 }
 
-// lacksOwnKey reports whether the filters in memory show that an undated ID's record has no key of its own.
-func (s *Store) lacksOwnKey(k Key) bool {
+// lacksUndated reports whether the filters in memory show that the tree has no record of an undated ID.
+func (s *Store) lacksUndated(k Key) bool {
 	var scratch [64]byte
 	key := retryKey(scratch[:0], 0, k.Table, k.Position, k.ID)
-	for slot := range eval.Slots {
+	for slot := range eval.AllSlots {
 		if key[0] = byte(retrySection(slot)); !s.filters.Lacks(key, false) {
 			return false
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
 	return true
 }
 
-// LoadFilters brings the Bloom filters of new tables into memory, and those of the index of undated IDs. Each kind
-// is sure of half the memory for filters, and may use what the other leaves. Tend calls it.
-func (s *Store) LoadFilters(ctx context.Context) error {
-	wanted, err := s.filters.Load(ctx, min(s.ids.Memory(), s.filterMemory/2))
-	return errors.Join(classify(err), classifyRetryFile(s.ids.FitFilters(ctx, s.filterMemory-min(wanted, s.filterMemory/2))))
-}
+// LoadFilters brings the Bloom filters of new tables into memory. Tend calls it.
+func (s *Store) LoadFilters(ctx context.Context) error { return classify(s.filters.Load(ctx)) }
 
 func (s *Store) tendFilters(ctx context.Context) error {
 	if s.tended == 1 {

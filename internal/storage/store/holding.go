@@ -109,9 +109,6 @@ func (s *Store) holdingFor(u *Update) (*holding, error) {
 	if u.Right != nil {
 		bounds.Last = u.Right.Range.Bounds.Last // The effects come before the split.
 	}
-	if u.Absorbed != nil {
-		bounds.Last = u.Absorbed.Bounds.First - 1 // They come before a merge too.
-	}
 	if u.Discarded != nil {
 		bounds.Last = u.Discarded.Last
 	}

@@ -36,7 +36,8 @@ type Import struct {
 	paths  []string
 	digest *xxhash.Digest
 
-	isPiece bool // See pieces.go.
+	isPiece bool     // See pieces.go.
+	covered []extent // By the files that are finished.
 
 	category vfs.DiskWriteCategory // Of the next file. It is stagingCategory until Install, which cannot be given up.
 }
@@ -54,7 +55,7 @@ func (im *Import) Add(chunk []byte) error {
 	im.digest.Write(chunk)
 	for r := codec.NewReader(chunk); r.More(); {
 		key, value := r.Bytes(), r.Bytes()
-		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize || section(key[0]).holdsSortedPacks() {
+		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize {
 			return ErrBadImport
 		}
 		if err := im.advanceTo(key); err != nil {
@@ -79,10 +80,11 @@ func (im *Import) advanceTo(key []byte) error {
 		return ErrBadImport
 	}
 	if im.size >= importFileSize {
+		key = bytes.Clone(key) // The chunk is not kept.
 		if err := im.finishFile(extent{im.left[0].start, key}); err != nil {
 			return err
 		}
-		im.left[0].start = bytes.Clone(key)
+		im.left[0].start = key
 	}
 	return im.openFile()
 }
@@ -114,6 +116,7 @@ func (im *Import) finishFile(covered extent) error {
 	if err := im.openFile(); err != nil {
 		return err
 	}
+	im.covered = append(im.covered, covered)
 	return im.closeFile(im.file.DeleteRange(covered.start, covered.end))
 }
 
@@ -175,18 +178,8 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 	im.store.forget(im.state.Range.Bounds)
 	im.store.packsDeleted.Store(true)
 	im.store.yield(ReplicaDropped)
-<<<<<<< HEAD
-	err := classify(im.store.db.Ingest(context.Background(), im.paths))
-	im.store.noteErased(replaces)
-	im.store.yield(SnapshotAdded)
-	return errors.Join(err, im.store.changed())
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	err := classify(im.store.db.Ingest(context.Background(), im.paths))
-	im.store.yield(SnapshotAdded)
-	return errors.Join(err, im.store.changed())
-=======
+	defer im.store.noteErased(replaces)
 	return im.store.ingest(im.paths, SnapshotAdded)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // Discard deletes the files of an import that will not be installed.

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -16,33 +17,44 @@ import (
 //	sectionApplied     range            → index, term, eval.Meta
 //	sectionRange       range            → cell.Range as JSON; alone, it is a tombstone
 //	sectionWhole                        → nothing; see Store.MarkWhole
-//	sectionIDRuns      file             → a run of package idindex
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
 //	sectionKept        table, position, key → eval.Row, as it was at the range's eval.Cut
 //	sectionFeedHeads   table, position, key → nothing; the row is the head of a log of the change feed
 //	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
 //	sectionPacks + n   table, first position, … → those of dated IDs; see pack
-//	sectionSortedPacks + n  table, first position, … → more of undated IDs; see sortedPack
 //	sectionBacklog      table, first position, clock → eval.Effects
 //
 // Data keys name no range, so a split moves nothing. It only copies the backlog, and cuts a few packs.
 type section byte
 
 const (
-	sectionApplied     section = 0x01
-	sectionRange       section = 0x02
-	sectionWhole       section = 0x03
-	sectionIDRuns      section = 0x04
-	sectionRows        section = 0x10
-	sectionExpiries    section = 0x11
-	sectionKept        section = 0x12
-	sectionFeedHeads   section = 0x13
-	sectionRetries     section = 0x20
-	sectionPacks       section = 0x28
-	sectionSortedPacks section = 0x2b
-	sectionBacklog     section = 0x30
+	sectionApplied   section = 0x01
+	sectionRange     section = 0x02
+	sectionWhole     section = 0x03
+	sectionRows      section = 0x10
+	sectionExpiries  section = 0x11
+	sectionKept      section = 0x12
+	sectionFeedHeads section = 0x13
+	sectionRetries   section = 0x20
+	sectionPacks     section = 0x28
+	sectionBacklog   section = 0x30
 )
+
+// dataSections lists, in order, every section that holds a range's data. Erasures, exports, pieces and sizes all go by it.
+var dataSections = slices.Concat(
+	[]section{sectionRows, sectionExpiries, sectionKept, sectionFeedHeads},
+	sectionsFrom(sectionRetries, eval.AllSlots),
+	sectionsFrom(sectionPacks, eval.Slots),
+	[]section{sectionBacklog},
+)
+
+func sectionsFrom(first section, count int) (sections []section) {
+	for i := range section(count) {
+		sections = append(sections, first+i)
+	}
+	return sections
+}
 
 const dataPrefixSize = 1 + 4 + 8
 
@@ -52,13 +64,12 @@ func packSection(slot int) section { return sectionPacks + section(slot) }
 
 func (s section) holdsPacks() bool { return sectionPacks <= s && s < sectionPacks+eval.Slots }
 
-func sortedPackSection(slot int) section { return sectionSortedPacks + section(slot) }
+func (s section) holdsRetries() bool { return sectionRetries <= s && s < sectionRetries+eval.AllSlots }
 
-func (s section) holdsRetries() bool { return sectionRetries <= s && s < sectionRetries+eval.Slots }
+func (s section) holdsLastingRetries() bool { return s.holdsRetries() && s >= retrySection(eval.Slots) }
 
-func (s section) holdsSortedPacks() bool {
-	return sectionSortedPacks <= s && s < sectionSortedPacks+eval.Slots
-}
+// holdsLog reports whether a range keeps all of its keys in the section under its first position.
+func (s section) holdsLog() bool { return s >= sectionBacklog }
 
 func rangeKey(s section, id cell.RangeID) []byte { return codec.AppendWord([]byte{byte(s)}, id) }
 
@@ -82,6 +93,8 @@ func splitDataKey(key []byte) (keyspace.Position, []byte) {
 // An extent is the keys from start up to, but without, end.
 type extent struct{ start, end []byte }
 
+func (e extent) section() section { return section(e.start[0]) }
+
 func extentOf(s section, b keyspace.Bounds) extent {
 	start := dataKey(nil, s, b.Table, b.First, nil)
 	switch {
@@ -95,36 +108,23 @@ func extentOf(s section, b keyspace.Bounds) extent {
 
 // extentsOf returns all the data within bounds, in key order.
 func extentsOf(b keyspace.Bounds) []extent {
-<<<<<<< HEAD
-	return append(extentsBeforeBacklog(b), extentOf(sectionBacklog, b))
+	extents := make([]extent, len(dataSections))
+	for i, sec := range dataSections {
+		extents[i] = extentOf(sec, b)
+	}
+	return extents
 }
 
-// exportedExtents leaves out of extentsOf what copyBacklogAhead may have put there, which other replicas need not have.
-func exportedExtents(b keyspace.Bounds) []extent {
-	return append(extentsBeforeBacklog(b), extent{backlogKey(b, 0), backlogKey(b, -1)})
-}
-
-func extentsBeforeBacklog(b keyspace.Bounds) []extent {
-	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b)}
-	for slot := range eval.AllSlots {
-		extents = append(extents, extentOf(retrySection(slot), b))
-	}
-	for slot := range eval.Slots {
-		extents = append(extents, extentOf(packSection(slot), b))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b)}
-	for slot := range eval.Slots {
-		extents = append(extents, extentOf(retrySection(slot), b))
-	}
-	for slot := range eval.Slots {
-		extents = append(extents, extentOf(packSection(slot), b))
-=======
-	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b), extentOf(sectionFeedHeads, b)}
-	for _, first := range [...]section{sectionRetries, sectionPacks, sectionSortedPacks} {
-		for slot := range section(eval.Slots) {
-			extents = append(extents, extentOf(first+slot, b))
+// exportedExtents returns what every replica of a range has within a part of it. A log belongs to the part that has the
+// range's first position. Anything at another position was left by copyBacklogAhead, and other replicas need not have it.
+func exportedExtents(whole, part keyspace.Bounds) (extents []extent) {
+	for _, sec := range dataSections {
+		switch {
+		case !sec.holdsLog():
+			extents = append(extents, extentOf(sec, part))
+		case part.First == whole.First:
+			extents = append(extents, extentOf(sec, keyspace.Bounds{Table: whole.Table, First: whole.First, Last: whole.First}))
 		}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	return extents
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"hash/maphash"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -21,21 +20,11 @@ var candidateLists = sync.Pool{New: func() any { return new([]Miss) }}
 func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 	list := candidateLists.Get().(*[]Miss)
 	candidates, commits := s.appendUncached((*list)[:0], keys)
-	for group := range slices.Chunk(candidates, prefetchGroup/4) { // Each is in about ten filters.
-		var hashes [prefetchGroup]uint64
-		var scratch [64]byte
-		for i := range group {
-			if k := &group[i].key; k.isUndated() {
-				hashes[i] = indexHash(retryKey(scratch[:0], 0, k.Table, k.Position, k.ID))
-				s.ids.Prefetch(hashes[i])
-			}
-		}
-		for i := range group {
-			if m := &group[i]; m.isRow() && s.lacksRow(m.key, false) || m.key.isUndated() && !s.ids.MayHave(hashes[i]) && s.lacksOwnKey(m.key) {
-				s.absent.add(m.name, commits)
-			} else {
-				misses = append(misses, *m)
-			}
+	for i := range candidates {
+		if m := &candidates[i]; m.isRow() && s.lacksRow(m.key, false) || m.key.isUndated() && s.lacksUndated(m.key) {
+			s.absent.add(m.name, commits)
+		} else {
+			misses = append(misses, *m)
 		}
 	}
 	clear(candidates)

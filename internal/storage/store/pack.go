@@ -200,7 +200,7 @@ func (s *Store) cutPacks(batch *pebble.Batch, left keyspace.Bounds) error {
 			batch.Delete(it.Key(), nil)
 			return true, errors.Join(err, batch.Set(it.Key()[:packKeySize], kept, nil)) // Its key may claim too much.
 		})
-		if err := errors.Join(err, cutSortedPacks(batch, slot, stripe)); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -1,22 +1,29 @@
 package store
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// A large replica is copied in pieces. Two replicas that have applied the same entries have the same rows, so each piece
-// may come from any of them. They pack their retry records differently, so those are never divided.
+// A large replica is copied in pieces. Two replicas that have applied the same entries have the same rows and records, so
+// each piece may come from any of them. They pack the records of dated IDs differently, so those are never divided.
 
 // A Piece is one of the parts into which a replica's data is divided.
 type Piece struct{ Number, Of int }
 
-// MinPieces has one piece for all the rows, and one for each other section.
-const MinPieces = 5 + 3*eval.Slots
+// isSliced reports whether a section is cut by position. Only these grow with the range.
+func (s section) isSliced() bool { return s == sectionRows || s.holdsLastingRetries() }
+
+// unslicedSections have a piece each.
+var unslicedSections = slices.DeleteFunc(slices.Clone(dataSections), section.isSliced)
+
+// MinPieces has one piece for all that can be sliced, and one for each other section.
+var MinPieces = len(unslicedSections) + 1
 
 // Valid reports whether a replica can be divided in that way.
 func (p Piece) Valid(bounds keyspace.Bounds) bool {
@@ -24,34 +31,55 @@ func (p Piece) Valid(bounds keyspace.Bounds) bool {
 		bounds.First <= bounds.Last && keyspace.Position(p.Of-MinPieces) < bounds.Last-bounds.First
 }
 
-// extent puts the rows last, because the other pieces may be the largest.
-func (p Piece) extent(bounds keyspace.Bounds) extent {
-	others := slices.DeleteFunc(extentsOf(bounds), func(e extent) bool { return section(e.start[0]) == sectionRows })
-	if p.Number < len(others) {
-		return others[p.Number]
+// within returns the piece's share of a replica's extents. The slices come last, because the other pieces may be the largest.
+func (p Piece) within(bounds keyspace.Bounds, all []extent) []extent {
+	n := len(unslicedSections)
+	if p.Number < n {
+		return slices.DeleteFunc(all, func(e extent) bool { return e.section() != unslicedSections[p.Number] })
 	}
-	return extentOf(sectionRows, bounds.Slice(p.Number-len(others), p.Of-len(others)))
+	return slices.DeleteFunc(extentsOf(bounds.Slice(p.Number-n, p.Of-n)), func(e extent) bool { return !e.section().isSliced() })
 }
 
 // Piece returns an Export of a valid piece. Several may be read at once. They are not closed, and e must outlive them.
 func (e *Export) Piece(p Piece) *Export {
-	left := []extent{p.extent(e.State.Range.Bounds)}
+	bounds := e.State.Range.Bounds
+	left := p.within(bounds, exportedExtents(bounds, bounds))
 	return &Export{State: e.State, store: e.store, snapshot: e.snapshot, piece: e.piece, left: left, digest: xxhash.New()}
 }
 
 // ImportPiece is Import for a valid piece. Once finished, it must be discarded or given to Assemble.
 func (s *Store) ImportPiece(id uint64, state State, p Piece) *Import {
 	im := s.Import(id, state)
-	im.left, im.isPiece = []extent{p.extent(state.Range.Bounds)}, true
+	im.left, im.isPiece = p.within(state.Range.Bounds, im.left), true
 	return im
 }
 
 // Assemble finishes an import that has had no chunks, from all the pieces of its replica. It owns their files from now
 // on, even if it fails.
 func (im *Import) Assemble(pieces []*Import) error {
-	im.left = nil
 	for _, piece := range pieces {
-		im.paths = append(im.paths, piece.paths...)
+		im.paths, im.covered = append(im.paths, piece.paths...), append(im.covered, piece.covered...)
 	}
+	if !slices.EqualFunc(joinExtents(im.covered), im.left, extent.equal) {
+		return fmt.Errorf("the %d pieces of range %d do not make up the whole of it", len(pieces), im.state.Range.ID)
+	}
+	im.left = nil
 	return im.writeState()
+}
+
+func (e extent) equal(other extent) bool {
+	return bytes.Equal(e.start, other.start) && bytes.Equal(e.end, other.end)
+}
+
+// joinExtents sorts extents, and joins those that touch.
+func joinExtents(extents []extent) (joined []extent) {
+	slices.SortFunc(extents, func(a, b extent) int { return bytes.Compare(a.start, b.start) })
+	for _, e := range extents {
+		if last := len(joined) - 1; last >= 0 && bytes.Equal(joined[last].end, e.start) {
+			joined[last].end = e.end
+		} else {
+			joined = append(joined, e)
+		}
+	}
+	return joined
 }

@@ -55,7 +55,7 @@ func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
 		k.warmFeed(s, key)
 	} else if key.Scan != nil {
 		eval.RehearseScan(treeRows{s}, key.Table, key.Position, key.Scan)
-	} else if _, found, err := k.retry(s, key, [eval.Slots]bool{}); !found && err == nil {
+	} else if found := new(slotRecords); k.findRetry(s, key, found) == nil && found.best() == nil {
 		s.absent.add(m.name, commits)
 	}
 }

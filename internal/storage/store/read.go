@@ -110,14 +110,9 @@ type pair struct {
 
 // pairs yields a copy of each key in e, with its value.
 func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
-	return copies(func(visit func(key, value []byte) bool) error { return walk(s.db, e, visit) })
-}
-
-// copies yields a copy of each key and value that a walk lends.
-func copies(walk func(visit func(key, value []byte) bool) error) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		wanted := true
-		err := walk(func(key, value []byte) bool {
+		err := walk(s.db, e, func(key, value []byte) bool {
 			wanted = yield(pair{key: bytes.Clone(key), value: bytes.Clone(value)}, nil)
 			return wanted
 		})

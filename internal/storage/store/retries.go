@@ -83,174 +83,128 @@ func (r records) lack(p keyspace.Position, id kv.RequestID, ss sessions) bool {
 	return id.Born > r.newest && !slices.ContainsFunc(r.recent, mayHave)
 }
 
+// slotRecords is what each slot holds for one ID. Within a slot the latest record replaces the others, as it does in the
+// tree, so no answer depends on when a replica has spilled.
+type slotRecords struct {
+	records [eval.AllSlots][]byte
+	settled [eval.AllSlots]bool // A buffer has the slot's record, or has cleared the slot.
+}
+
+// best returns nil if there is no record.
+func (f *slotRecords) best() (best []byte) {
+	for _, record := range f.records {
+		if record != nil {
+			best = eval.BetterRecord(best, record)
+		}
+	}
+	return best
+}
+
 // Retry implements eval.Reader.
-func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
+func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) (record []byte, _ bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-<<<<<<< HEAD
-	var best []byte
-	var cleared [eval.AllSlots]bool
-	h := s.holdings.at(table, p)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	var cleared [eval.Slots]bool
-	h := s.holdings.at(table, p)
-=======
-	var cleared [eval.Slots]bool
+	var found slotRecords
 	h, sought := s.holdings.at(table, p), Key{Table: table, Position: p, ID: id}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	inTree := true
 	if h != nil {
 		for _, b := range h.buffers {
-			if b == nil {
-				continue
-			}
-			best = eval.BetterRecord(best, b.findRetry(p, id, cleared))
-			for slot, at := range b.clearedAt {
-				cleared[slot] = cleared[slot] || at > 0
+			if b != nil {
+				b.findRetry(p, id, &found)
 			}
 		}
-<<<<<<< HEAD
-		if best != nil && id.Dated() || h.lacksRecord(p, id) {
-			return best, best != nil, nil
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if h.lacksRecord(p, id) {
-			return nil, false, nil
-=======
-		if id.Dated() && h.records.lack(p, id, s.sessions) || s.absent.has(sought.nameIn(h), s.commits) {
-			return nil, false, nil
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		inTree = !(id.Dated() && h.records.lack(p, id, s.sessions)) && !s.absent.has(sought.nameIn(h), s.commits)
+	}
+	if inTree {
+		if err := s.seeker.findRetry(s, sought, &found); err != nil {
+			return nil, false, err
 		}
 	}
-<<<<<<< HEAD
-	if id.Dated() {
-		return s.datedRetry(table, p, id, cleared)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	var file *filterFile
-	if h != nil && !id.Dated() {
-		file = h.fileToAsk(hashOfUndated(p, id))
-=======
-	return s.seeker.retry(s, sought, cleared)
+	record = found.best()
+	return record, record != nil, nil
 }
 
-// retry looks for an ID's record in the tree, in the slots that have not been cleared.
-func (k *seeker) retry(s *Store, sought Key, cleared [eval.Slots]bool) (record []byte, found bool, err error) {
-	if !sought.ID.Dated() {
-		return k.undatedRetry(s, sought, cleared, 0)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+// findRetry looks for an ID's records in the tree, in the slots that are not settled.
+func (k *seeker) findRetry(s *Store, sought Key, found *slotRecords) error {
+	if sought.ID.Dated() {
+		return k.findDated(s, sought, found)
 	}
-<<<<<<< HEAD
-	stored, err := s.undatedRetry(h, table, p, id, cleared)
-	best = eval.BetterRecord(best, stored)
-	return best, best != nil && err == nil, err
+	return k.findUndated(s, sought, found)
 }
 
-// datedRetry looks in Pebble. A dated ID is used only once, so any of its records will do.
-func (s *Store) datedRetry(table keyspace.TableID, p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) ([]byte, bool, error) {
-	for slot := range eval.Slots {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	searched := false
-	for slot := range eval.Slots {
-		if cleared[slot] || file != nil && file.lacks(retryKey(nil, slot, table, p, id)) {
-=======
-	for slot := 0; slot < eval.Slots && !found && err == nil; slot++ {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
-		if cleared[slot] {
+// findDated stops at the first record, because a dated ID is used only once.
+func (k *seeker) findDated(s *Store, sought Key, found *slotRecords) error {
+	for slot := 0; slot < eval.Slots && found.best() == nil; slot++ {
+		if found.settled[slot] {
 			continue
 		}
-<<<<<<< HEAD
-		if record, found, err := s.packedRetry(slot, table, p, id); found || err != nil {
-			return record, found, err
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		searched = true
-		if record, found, err := s.storedRetry(slot, table, p, id); found || err != nil {
-			return record, found, err
-=======
-		if record, found, err = k.packedRetry(s, slot, sought.Table, sought.Position, sought.ID); !found {
-			s.vainSearches.Add(1)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
-		}
-	}
-<<<<<<< HEAD
-	return nil, false, nil
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if h != nil && !id.Dated() && searched {
-		h.wasted.Add(1)
-	}
-	return nil, false, nil
-=======
-	return record, found, err
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
-}
-
-<<<<<<< HEAD
-// undatedRetry returns the best record that Pebble has, or nil. The holding may be nil.
-func (s *Store) undatedRetry(h *holding, table keyspace.TableID, p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) (best []byte, _ error) {
-	var file *filterFile
-	if h != nil {
-		file = h.fileToAsk(hashOfUndated(p, id))
-	}
-	key := kv.AppendRequestID(nil, id)
-	searched := false
-	for slot := range eval.AllSlots {
-		if cleared[slot] || file != nil && file.lacks(retryKey(nil, slot, table, p, id)) {
-			continue
-		}
-		searched = true
-		record, _, err := s.seeker.get(s.db, retrySection(slot), table, p, key)
+		record, exists, err := k.packedRetry(s, slot, sought.Table, sought.Position, sought.ID)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		best = eval.BetterRecord(best, record)
+		if found.records[slot] = record; !exists {
+			s.vainSearches.Add(1)
+		}
 	}
-	if h != nil && searched {
-		h.wasted.Add(1)
-	}
-	return best, nil
+	return nil
 }
 
-func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (s *Store) storedRetry(slot int, table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
-	if id.Dated() {
-		return s.packedRetry(slot, table, p, id)
-	}
-	return s.seeker.get(s.db, retrySection(slot), table, p, kv.AppendRequestID(nil, id))
-}
-
-func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
-=======
-func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) error {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
-	for slot, at := range b.clearedAt {
-<<<<<<< HEAD
-		if at == 0 {
+// findUndated looks in every slot, because each may have a record of another use of the ID.
+func (k *seeker) findUndated(s *Store, sought Key, found *slotRecords) error {
+	var scratch [64]byte
+	key := retryKey(scratch[:0], 0, sought.Table, sought.Position, sought.ID)
+	for slot := range eval.AllSlots {
+		if key[0] = byte(retrySection(slot)); found.settled[slot] || s.filters.Lacks(key, true) {
 			continue
 		}
-		s.deleteExtent(batch, extentOf(retrySection(slot), bounds))
-		if slot < eval.Slots {
-			s.deleteExtent(batch, extentOf(packSection(slot), bounds))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		for _, sec := range [...]section{retrySection(slot), packSection(slot)} {
-			if e := extentOf(sec, bounds); at > 0 {
-				s.deleteExtent(batch, e)
-			}
-=======
-		for _, sec := range [...]section{retrySection(slot), packSection(slot), sortedPackSection(slot)} {
-			if e := extentOf(sec, bounds); at > 0 {
-				s.deleteExtent(batch, e)
-			}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		record, exists, err := k.get(s, retrySection(slot), sought.Table, sought.Position, key[dataPrefixSize:])
+		if err != nil {
+			return err
+		}
+		if found.records[slot] = record; !exists {
+			s.vainSearches.Add(1)
 		}
 	}
-	var dated, undated [eval.Slots][]place
+	return nil
+}
+
+// writeRetries gives each record of an undated ID a key of its own, and packs the others. See journal/6110.
+func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
+	for slot, at := range b.clearedAt {
+		if at > 0 {
+			s.deleteExtent(batch, extentOf(retrySection(slot), bounds))
+		}
+		if at > 0 && slot < eval.Slots {
+			s.deleteExtent(batch, extentOf(packSection(slot), bounds))
+		}
+	}
+	dated, undated := b.placesOfRetries()
+	for slot, places := range undated {
+		for retry := range b.retriesAt(places) {
+			s.key = retryKey(s.key[:0], slot, bounds.Table, retry.Position, retry.ID)
+			batch.Set(s.key, retry.Record, nil)
+		}
+	}
+	for slot, places := range dated {
+		packs := packer{store: s, batch: batch, slot: slot, table: bounds.Table}
+		for retry := range b.retriesAt(places) {
+			packs.add(retry)
+		}
+		packs.finish()
+	}
+}
+
+// placesOfRetries returns the records that each slot keeps, sorted. Those of one ID stay in the order of their entries.
+func (b *buffer) placesOfRetries() (dated [eval.Slots][]place, undated [eval.AllSlots][]place) {
 	for i, it := range b.retries.all() {
 		if !b.keeps(i) {
 			continue
 		}
 		id := b.retryOf(*it).ID
-		// In order of birth, each of a hot tag's packs covers a moment, and a lookup reads few.
-		places, rank := &dated[b.slotOf(*it)], uint32(id.Born>>16)
-		if !id.Dated() {
-			places, rank = &undated[b.slotOf(*it)], uint32(id.Session>>32)
+		places, rank := &undated[b.slotOf(*it)], uint32(id.Session>>32)
+		if id.Dated() {
+			// In order of birth, each of a hot tag's packs covers a moment, and a lookup reads few.
+			places, rank = &dated[b.slotOf(*it)], uint32(id.Born>>16)
 		}
 		if *places == nil {
 			*places = make([]place, 0, b.retries.length-i)
@@ -260,24 +214,12 @@ func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buf
 	byRank := func(p, q place) int {
 		return cmp.Compare(uint64(p.rank)<<32|uint64(p.index), uint64(q.rank)<<32|uint64(q.index))
 	}
-	sessionAt := func(p place) uint64 { return b.retryOf(*b.retries.at(int(p.index))).ID.Session }
-	bySession := func(p, q place) int {
-		if p.rank != q.rank {
-			return cmp.Compare(p.rank, q.rank)
-		}
-		return cmp.Or(cmp.Compare(sessionAt(p), sessionAt(q)), byRank(p, q))
-	}
-	for slot := range eval.Slots {
-		packs := packer{store: s, batch: batch, slot: slot, table: bounds.Table}
-		for retry := range b.retriesAt(sortPlaces(dated[slot], byRank)) {
-			packs.add(retry)
-		}
-		packs.finish()
-		if err := s.writeUndated(batch, slot, bounds, b.retriesAt(sortPlaces(undated[slot], bySession))); err != nil {
-			return err
+	for _, slots := range [...][][]place{dated[:], undated[:]} {
+		for slot := range slots {
+			slots[slot] = sortPlaces(slots[slot], byRank)
 		}
 	}
-	return nil
+	return dated, undated
 }
 
 func (b *buffer) retriesAt(places []place) iter.Seq[eval.Retry] {

@@ -16,7 +16,7 @@ import (
 // Those keys are the whole index. Whatever deletes, moves or replaces a range's data does so to them, and no step needs
 // to know about files. CollectRetryFiles finds the files that are left with no key. See journal/3400.
 
-var allPacks = extent{[]byte{byte(sectionPacks)}, []byte{byte(sectionSortedPacks + eval.Slots)}}
+var allPacks = extent{[]byte{byte(sectionPacks)}, []byte{byte(sectionPacks + eval.Slots)}}
 
 const (
 	// Tend collects once in so many calls. A collection reads the key of every pack, of which a busy node has millions.
@@ -61,18 +61,12 @@ func classifyRetryFile(err error) error {
 // CollectRetryFiles deletes the retry files that hold no record any longer. Tend calls it. Calls must not overlap with
 // each other, or with Tend.
 func (s *Store) CollectRetryFiles(ctx context.Context) error {
-	if err := s.mergeIDRuns(ctx); err != nil {
-		return err
-	}
 	s.writing.Lock() // No spill is between finishing its file and committing its keys.
 	s.packsDeleted.Store(false)
-	sizes, runs, snapshot := s.retryFiles.Sizes(), s.ids.Runs(), s.db.NewSnapshot()
+	sizes, snapshot := s.retryFiles.Sizes(), s.db.NewSnapshot()
 	s.writing.Unlock()
 	used, err := usedBytes(ctx, snapshot, sizes)
 	if err = errors.Join(err, snapshot.Close()); err != nil {
-		return err
-	}
-	if err := s.dropIDRuns(runs, used); err != nil {
 		return err
 	}
 	s.yield(RetryFilesCounted)
@@ -123,20 +117,14 @@ func usedBytes(ctx context.Context, r pebble.Reader, sizes map[retryfile.Number]
 func (s *Store) emptySparseFiles(e extent) (next []byte, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	batch, deletions := s.db.NewBatch(), s.db.NewBatch()
+	batch := s.db.NewBatch()
 	defer batch.Close()
-	defer deletions.Close()
-	seen, later := 0, new(seeker)
-	walked := iterate(s.db, e, func(it *pebble.Iterator) bool {
-		key := it.Key()
+	seen := 0
+	walked := walkKeys(s.db, e, func(key []byte) bool {
 		ref, inFile, _ := refIn(key)
-		moves := inFile && s.sparse[ref.File] > s.maxSparse
 		if seen++; seen > packsPerBatch || batch.Len() > 1<<20 {
 			next = bytes.Clone(key)
-		} else if moves && section(key[0]).holdsSortedPacks() {
-			err = s.unfileSortedPack(batch, it, later)
-			deletions.Delete(key, nil)
-		} else if moves {
+		} else if inFile && s.sparse[ref.File] > s.maxSparse {
 			var plain, records []byte
 			plain, records, err = s.loadPack(key, nil)
 			batch.Delete(key, nil)
@@ -144,16 +132,10 @@ func (s *Store) emptySparseFiles(e extent) (next []byte, err error) {
 		}
 		return next == nil && err == nil
 	})
-	if err = errors.Join(walked, err, closeSeekers(later)); err != nil {
+	if err = errors.Join(walked, err); err != nil || batch.Empty() {
 		return next, err
 	}
-	// A lookup reads a record's own key and its pack at different moments, so the pack goes only once all can see the key.
-	for _, b := range []*pebble.Batch{batch, deletions} {
-		if err == nil && !b.Empty() {
-			err = s.commit(b)
-		}
-	}
-	return next, err
+	return next, s.commit(batch)
 }
 
 // tendRetryFiles collects if that may find something, and deletes the files that an export has now let go.
@@ -161,7 +143,7 @@ func (s *Store) tendRetryFiles(ctx context.Context) error {
 	if s.tended%collectEvery == 1 && (s.packsDeleted.Load() || len(s.sparse) > 0) {
 		return s.CollectRetryFiles(ctx)
 	}
-	return errors.Join(s.mergeIDRuns(ctx), s.retryFiles.Retire())
+	return s.retryFiles.Retire()
 }
 
 // retryFileShare estimates the bytes that are in retry files for so many bytes of packs in Pebble.

@@ -19,7 +19,7 @@ type seeker struct {
 	iterator *pebble.Iterator
 	search   tablefilter.Search
 	key      []byte
-	packs    [2 * eval.Slots]*pebble.Iterator
+	packs    [eval.Slots]*pebble.Iterator
 }
 
 func (k *seeker) get(s *Store, sec section, table keyspace.TableID, p keyspace.Position, key []byte) (value []byte, found bool, err error) {

@@ -13,15 +13,10 @@ import (
 func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
 	for _, e := range extentsOf(bounds) {
 		size, err := s.estimateDiskUsage(e.start, e.end)
-<<<<<<< HEAD
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		size, err := s.db.EstimateDiskUsage(e.start, e.end)
-=======
 		var inFiles uint64
-		if sec := section(e.start[0]); err == nil && size > 0 && (sec.holdsPacks() || sec.holdsSortedPacks()) {
+		if err == nil && size > 0 && e.section().holdsPacks() {
 			inFiles, err = s.retryFileShare(size)
 		}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if err == nil && size > 0 {
 			size, err = s.atMost(size, e)
 		}
@@ -68,18 +63,11 @@ func (s *Store) atMost(estimate uint64, e extent) (uint64, error) {
 // estimateDiskUsage sums the parts of tables that lie between two keys, with the same share of their values in blob files.
 //
 // Pebble 2.1's EstimateDiskUsage gives the same sum, but must not be used. It adds to a cache without Pebble's lock,
-<<<<<<< HEAD
 // and so races with the choice of compactions (journal 5120).
 func (s *Store) estimateDiskUsage(start, end []byte) (total uint64, _ error) {
 	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
 	s.scheduler.takeTurn() // The tables share their blob references with Pebble.
 	defer s.scheduler.endTurn()
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-// and so races with the choice of compactions (journal 4520).
-func (s *Store) estimateDiskUsage(start, end []byte) (total uint64, _ error) {
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	for _, tables := range levels {
 		for i := range tables {
 			table := &tables[i]

@@ -111,13 +111,7 @@ func (g *spaceGuard) hasRoom(size uint64) bool {
 	return err != nil || usage.AvailBytes >= g.floor+size
 }
 
-<<<<<<< HEAD
 // check cancels a compaction unless the disk has room for so many bytes.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if err != nil || usage.AvailBytes >= g.floor+size {
-=======
-// check returns errNoRoom unless the disk has room for so many bytes.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 func (g *spaceGuard) check(size uint64) error {
 	if g.hasRoom(size) {
 		return nil

@@ -35,10 +35,6 @@ func (s *Store) Fullness() float64 {
 // defaultBulkSize is where files of its own begin to cost a spill less than Pebble's memtable does, for all their syncs.
 const defaultBulkSize = 2 << 20
 
-// manyUndated is how many undated IDs make a spill of any size write a file. As keys of their own, they would make every
-// later ID dearer for as long as their slot lasts.
-const manyUndated = 128
-
 // Spill moves all the buffers into the tree together, so that they share their files.
 func (s *Store) Spill() error { return s.spillIf(func(*holding) bool { return true }) }
 
@@ -106,14 +102,14 @@ func (s *Store) spillWith(due []*holding, write func([]frozen) error) error {
 
 // writeFrozen puts buffers in the tree in the way that costs least.
 func (s *Store) writeFrozen(all []frozen) error {
-	size, undated := 0, 0
+	size := 0
 	for _, f := range all {
-		size, undated = size+f.size, undated+f.undated
+		size += f.size
 	}
-	if size >= s.bulkSize || undated >= manyUndated {
+	if size >= s.bulkSize {
 		s.filing = s.retryFiles.NewWriter()
-		err := s.writeBatch(all, s.batch, s.finishFiling)
-		if s.filing, s.filedIDs = nil, s.filedIDs[:0]; !IsNoSpace(err) {
+		err := s.writeBatch(all, s.batch, func(*pebble.Batch) error { return s.filing.Finish() })
+		if s.filing = nil; !IsNoSpace(err) {
 			return err
 		}
 	}
@@ -128,9 +124,7 @@ func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.
 		writeApplied(batch, &f.state)
 		s.writeChanges(batch, f.bounds.Table, f.buffer)
 		s.writeKept(batch, f.bounds, f.buffer)
-		if err := s.writeRetries(batch, f.bounds, f.buffer); err != nil {
-			return err
-		}
+		s.writeRetries(batch, f.bounds, f.buffer)
 		s.writeBacklog(batch, f.holding, f.bounds, f.buffer)
 	}
 	if err := also(batch); err != nil {
@@ -143,33 +137,24 @@ func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.
 func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
 	batch.DeleteRange(e.start, e.end, nil)
 	s.rangeDeletions.Add(1)
-<<<<<<< HEAD
 	s.deletes = true
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-	if section(e.start[0]).holdsPacks() {
+	if e.section().holdsPacks() {
 		s.packsDeleted.Store(true)
 	}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // commit and ingest are the only ways in which rows and records may enter the tree. The caller has s.writing.
 func (s *Store) commit(batch *pebble.Batch) error {
-<<<<<<< HEAD
 	size := int64(batch.Len())
 	s.inMemtables.Add(size)
-	err := classify(batch.Commit(pebble.NoSync))
+	hashes, sections, err := filterHashes(batch)
+	if err == nil {
+		err = classify(batch.Commit(pebble.NoSync))
+	}
 	s.garbage.written.Add(size)
 	if s.deletes {
 		s.deletes = false
 		s.garbage.clean.Store(false)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	err := classify(batch.Commit(pebble.NoSync))
-=======
-	hashes, sections, err := filterHashes(batch)
-	if err == nil {
-		err = classify(batch.Commit(pebble.NoSync))
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	s.yield(BatchCommitted)
 	s.filters.Add(hashes, sections)

@@ -28,7 +28,6 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
-	"github.com/cellstone/cellstone/internal/storage/store/idindex"
 	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
 	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
 )
@@ -78,90 +77,40 @@ func (o Options) filterMemory() int64   { return o.CacheSize / 5 }
 
 // A Store is safe for concurrent use, but calls to Apply must not overlap.
 type Store struct {
-<<<<<<< HEAD
 	db        *pebble.DB
 	scheduler *scheduler
 	options   *pebble.Options
-	staging   string // Where snapshots gather before they are installed, and where filter files are.
+	staging   string // Where snapshots gather before they are installed.
 	sleep     func(time.Duration)
 	guard     *spaceGuard
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	db      *pebble.DB
-	options *pebble.Options
-	staging string // Where snapshots gather before they are installed, and where filter files are.
-	sleep   func(time.Duration)
-	guard   *spaceGuard
-=======
-	db      *pebble.DB
-	options *pebble.Options
-	staging string // Where snapshots gather before they are installed.
-	sleep   func(time.Duration)
-	guard   *spaceGuard
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
-<<<<<<< HEAD
 	writing Interleaver   // Held to write to the tree. It comes before mu.
 	batch   *pebble.Batch // Kept for its memory.
 	key     []byte        // Scratch.
 	value   []byte
-	spilled uint64 // The index of the last entry in the batch,
-	packs   uint64 // and how many packs it has.
-	deletes bool   // Whether it deletes anything.
-	broken  error  // Once a spill has failed, the tree has a gap.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	writing Interleaver   // Held to write to the tree. It comes before mu.
-	batch   *pebble.Batch // Kept for its memory.
-	key     []byte        // Scratch.
-	value   []byte
-	spilled uint64 // The index of the last entry in the batch,
-	packs   uint64 // and how many packs it has.
-	broken  error  // Once a spill has failed, the tree has a gap.
-=======
-	writing  Interleaver   // Held to write to the tree. It comes before mu.
-	batch    *pebble.Batch // Kept for its memory.
-	key      []byte        // Scratch.
-	value    []byte
-	filing   *retryfile.Writer // Where the packs of the spill under way go, or nil for the batch.
-	filedIDs []place           // The hash and the slot of each undated ID in that file.
-	spilled  uint64            // The index of the last entry in the batch,
-	packs    uint64            // and how many packs it has.
-	broken   error             // Once a spill has failed, the tree has a gap.
+	filing  *retryfile.Writer // Where the packs of the spill under way go, or nil for the batch.
+	spilled uint64            // The index of the last entry in the batch,
+	packs   uint64            // and how many packs it has.
+	deletes bool              // Whether it deletes anything.
+	broken  error             // Once a spill has failed, the tree has a gap.
 
 	bulkSize     int
 	retryFiles   *retryfile.Folder
-	ids          *idindex.Index
 	packsDeleted atomic.Bool              // Since the last collection began.
 	sparse       map[retryfile.Number]int // For how many collections each file has been so.
 	maxSparse    int
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
 
 	filters      *tablefilter.Set
-	filterMemory int64        // For those, and for the filters of ids.
 	vainSearches atomic.Int64 // Of Pebble, for keys that the filters let through.
 	warmingUp    atomic.Bool
 
-<<<<<<< HEAD
-	alwaysFilterFiles bool
-	filterFileFloor   uint64
-
-	warmingUp atomic.Bool
-	garbage   garbage
+	garbage garbage
 
 	inMemtables    atomic.Int64 // About how many bytes Pebble has yet to flush.
-	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	alwaysFilterFiles bool
-	filterFileFloor   uint64
-
-	warmingUp atomic.Bool
-
-	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
-=======
 	rangeDeletions atomic.Int64 // Since startFlush last began one.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// The event loop needs these all the time, so they do not depend on mu.
 	buffered   atomic.Int64 // The size of all write buffers.
@@ -218,7 +167,7 @@ func Open(o Options) (*Store, error) {
 	}
 	s.packsDeleted.Store(true)
 	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
-	s.cache, s.filterMemory = newRowCache(o.rowCacheMemory()), o.filterMemory()
+	s.cache = newRowCache(o.rowCacheMemory())
 	s.sessions = make(sessions, 1+o.CacheSize/256/8)
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
@@ -231,20 +180,11 @@ func Open(o Options) (*Store, error) {
 		return nil, classifyOpen(err)
 	}
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
-<<<<<<< HEAD
-	if err := errors.Join(checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if err := errors.Join(checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
-=======
 	s.filters, err = tablefilter.New(tablefilter.Config{DB: s.db, FS: o.FS, Dir: o.Dir, Memory: o.filterMemory(), Priority: filterPriority})
 	if err == nil {
 		s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"))
 	}
-	if err == nil {
-		err = s.openIDIndex()
-	}
-	if err := errors.Join(err, checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	if err := errors.Join(err, checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -332,11 +272,12 @@ func limitOpenFiles(options *pebble.Options, limit int) {
 	options.MaxOpenFiles = max(limit-shards*closingFiles, 1) // Pebble caches 64 in any case.
 }
 
-// policyFrom gives each short-lived section files of its own, so that dropping it frees whole ones.
+// policyFrom gives each short-lived section files of its own, so that dropping it frees whole ones. A lookup of an
+// undated ID then also asks only the filters of tables that have such IDs.
 func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 	switch {
-	case len(start) == 0 || section(start[0]) < sectionPacks:
-		return policy, []byte{byte(sectionPacks)}, nil
+	case len(start) == 0 || section(start[0]) < sectionRetries:
+		return policy, []byte{byte(sectionRetries)}, nil
 	case section(start[0]) < sectionBacklog:
 		return policy, []byte{start[0] + 1}, nil
 	}
@@ -349,9 +290,6 @@ func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 func (s *Store) Close() error {
 	if s.guard != nil {
 		s.guard.closing.Store(true)
-	}
-	if s.ids != nil {
-		s.ids.Close()
 	}
 	return errors.Join(s.changed(), s.db.Close())
 }
@@ -390,7 +328,7 @@ func (s *Store) flushMemtable() error {
 
 // startFlush begins a flush, unless one is under way. A second would take a third memtable; see awaitReusableMemtable.
 func (s *Store) startFlush() (err error) {
-	if s.db.Metrics().Flush.NumInProgress == 0 {
+	if s.metrics().Flush.NumInProgress == 0 {
 		s.rangeDeletions.Store(0)
 		_, err = s.filters.Flush()
 	}

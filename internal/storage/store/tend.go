@@ -37,16 +37,8 @@ func (s *Store) spillScanned() error {
 // through them all. They take so little room that a quiet node's memtable would otherwise gather them for hours.
 func (s *Store) flushRangeDeletions() error {
 	const most = 4096 // So many cost that read a few milliseconds.
-<<<<<<< HEAD
-	if s.rangeDeletions.Load() < most || s.metrics().Flush.NumInProgress > 0 {
-		return nil // To begin a second flush would take a third memtable; see awaitReusableMemtable.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if s.rangeDeletions.Load() < most || s.db.Metrics().Flush.NumInProgress > 0 {
-		return nil // To begin a second flush would take a third memtable; see awaitReusableMemtable.
-=======
 	if s.rangeDeletions.Load() < most {
 		return nil
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	return s.startFlush()
 }
@@ -69,8 +61,8 @@ func (s *Store) reclaim(ctx context.Context) error {
 	return s.compactErased(ctx)
 }
 
-// Reclaim has Tend give back the space of the rows that have been deleted within some bounds, once the node is quiet.
-func (s *Store) Reclaim(bounds keyspace.Bounds) {
+// ReclaimPurged has Tend give back the space of the rows that have been deleted within some bounds, once the node is quiet.
+func (s *Store) ReclaimPurged(bounds keyspace.Bounds) {
 	s.mu.Lock()
 	for _, h := range s.holdings {
 		h.scanned = h.scanned || h.bounds.Overlaps(bounds) // So that the deletes reach the tree.

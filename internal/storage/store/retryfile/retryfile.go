@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/storage/durable"
 )
 
 // ErrDamaged marks a pack that is missing, or is not as it was written.
@@ -69,7 +70,7 @@ type file struct {
 
 // Open opens a folder, or creates it. It cannot tell a file that a crash cut short from the others, but no Ref names one.
 func Open(fs vfs.FS, dir string) (*Folder, error) {
-	if err := errors.Join(fs.MkdirAll(dir, 0o700), syncDir(fs, fs.PathDir(dir))); err != nil {
+	if err := errors.Join(fs.MkdirAll(dir, 0o700), durable.SyncDir(fs, fs.PathDir(dir))); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(dir)
@@ -90,14 +91,6 @@ func Open(fs vfs.FS, dir string) (*Folder, error) {
 }
 
 func (f *Folder) path(n Number) string { return f.fs.PathJoin(f.dir, fmt.Sprintf("%09d", n)) }
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
 
 // Sizes returns the size of each file that is complete, and has not been retired.
 func (f *Folder) Sizes() map[Number]int64 {
@@ -153,7 +146,7 @@ func (f *Folder) Retire(numbers ...Number) (err error) {
 			err = errors.Join(err, failure)
 		}
 	}
-	return errors.Join(err, syncDir(f.fs, f.dir))
+	return errors.Join(err, durable.SyncDir(f.fs, f.dir))
 }
 
 // A Writer fills one new file, which it creates for the first pack. It keeps any error for Finish.
@@ -172,9 +165,6 @@ func (f *Folder) NewWriter() *Writer {
 	f.next++
 	return &Writer{folder: f, end: Ref{File: f.next - 1}}
 }
-
-// Number returns the number of the file.
-func (w *Writer) Number() Number { return w.end.File }
 
 // Add appends a pack. Its Ref may be used only once Finish has succeeded.
 func (w *Writer) Add(pack []byte) Ref {
@@ -206,7 +196,7 @@ func (w *Writer) Finish() error {
 		return w.err
 	}
 	f := w.folder
-	if err := errors.Join(w.err, w.buffer.Flush(), w.file.Sync(), w.file.Close(), syncDir(f.fs, f.dir)); err != nil {
+	if err := errors.Join(w.err, w.buffer.Flush(), w.file.Sync(), w.file.Close(), durable.SyncDir(f.fs, f.dir)); err != nil {
 		f.fs.Remove(f.path(w.end.File)) // If this fails, the next process finds that no Ref names the file.
 		return err
 	}

@@ -27,8 +27,8 @@ type Config struct {
 	Dir    string
 	Memory int64
 
-	// Priority says how much the filter of a table with these bounds is wanted in memory. If it is zero, no key within
-	// them will be asked about.
+	// Priority says how much the filter of a table with these bounds is wanted in memory. It depends only on their
+	// first bytes. If it is zero, the Set keeps no filter, and says that any key within them may be there.
 	Priority func(smallest, largest []byte) int
 }
 
@@ -38,7 +38,8 @@ type Config struct {
 // since. A compaction adds no key, so an old list of tables gives right answers. Its owner must call Add after each
 // commit and Refresh after each ingestion, and until then must not rely on answers about those keys.
 type Set struct {
-	config Config
+	config   Config
+	filtered Sections // Those that have a priority.
 
 	outdated atomic.Bool // A table that was asked about has been deleted.
 	byName   atomic.Pointer[map[tableName]*file]
@@ -74,12 +75,20 @@ type unflushed struct {
 // New returns the Set of a database whose memtable is empty. No filter is in memory until Load.
 func New(config Config) (*Set, error) {
 	s := &Set{config: config}
+	for first := range byte(63) {
+		if key := []byte{first}; config.Priority(key, key) > 0 {
+			s.filtered |= SectionOf(first)
+		}
+	}
 	return s, s.publish()
 }
 
 // Lacks reports whether Pebble surely lacks a key. If mayRead is set, it reads a line of each filter that is not in memory.
 func (s *Set) Lacks(key []byte, mayRead bool) bool {
 	section := SectionOf(key[0])
+	if s.filtered&section == 0 {
+		return false
+	}
 	if Sections(s.sections.Load())&section == 0 {
 		return true
 	}
@@ -194,25 +203,24 @@ func (s *Set) Repair() error {
 
 // Load is Refresh, but gives the memory to the filters that are wanted most, and among equals to those of the upper levels,
 // which are asked about more keys for their size. The first call reads as many bytes as the memory holds.
-// It leaves so many bytes of the memory to others. It returns the size of all the filters.
-func (s *Set) Load(ctx context.Context, taken int64) (all int64, err error) {
+func (s *Set) Load(ctx context.Context) error {
 	tables, err := s.list()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	priority := func(t table) int { return s.config.Priority(t.smallest, t.largest) }
 	slices.SortStableFunc(tables, func(a, b table) int { return priority(b) - priority(a) })
 	inParallel(ctx, slices.DeleteFunc(slices.Clone(tables), func(t table) bool { return t.place.Load() != nil }), func(t table) { t.locate() })
 
 	var wanted []table
-	room, seen := s.config.Memory-taken, map[*file]bool{} // Tables that Pebble has split share a file.
+	room, seen := s.config.Memory, map[*file]bool{} // Tables that Pebble has split share a file.
 	for _, t := range tables {
 		at := t.place.Load()
 		if at == nil || seen[t.file] {
 			continue
 		}
 		size := int64(at.Length)
-		if all += size; size > room {
+		if size > room {
 			t.resident.Store(nil)
 		} else if room -= size; t.resident.Load() == nil {
 			wanted = append(wanted, t)
@@ -220,7 +228,7 @@ func (s *Set) Load(ctx context.Context, taken int64) (all int64, err error) {
 		seen[t.file] = true
 	}
 	inParallel(ctx, wanted, func(t table) { t.load(t.place.Load()) })
-	return all, s.publish()
+	return s.publish()
 }
 
 // inParallel keeps a cold disk busy.
