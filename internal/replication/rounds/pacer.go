@@ -51,6 +51,9 @@ type Load interface {
 
 // A Pacer is not safe for concurrent use. Its times are monotonic.
 type Pacer struct {
+	// Off lets requests go at once unless the node is crowded. See node.Config.NoPacedRounds for what that gains and costs.
+	Off bool
+
 	load Load
 
 	rate   float64 // Requests a second, as of tookAt.
@@ -103,7 +106,7 @@ func (p *Pacer) Took(now time.Duration, cellTime kv.Timestamp, taken int) {
 	p.tookAt, p.due, p.tick, p.test = now, now, 0, notTesting
 
 	crowded := taken > 0 && p.load.Crowded() // The node or its followers need the time, whoever the callers are.
-	if !crowded && (taken < 2 || p.rate < minRate || now < p.retestAt) {
+	if !crowded && (p.Off || taken < 2 || p.rate < minRate || now < p.retestAt) {
 		return
 	}
 	p.tick = p.longestTick()

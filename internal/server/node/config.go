@@ -63,6 +63,14 @@ type Config struct {
 	NoDiskReserve bool // Nothing is preallocated, so on a full disk every write waits.
 	ExitHelper    bool // Start the process of package exithelper. It is for a node that is alone in its process.
 
+	// NoPacedRounds starts a round of replication as soon as a request arrives, unless the node is overloaded. Callers that do not
+	// wait for their answers then save up to 10 ms, and on three busy nodes p99 is about halved. It is off because the node then
+	// fills its cores at any load: see journal/3300-paced-rounds.md. Turn it on where latency matters and cores are spare.
+	NoPacedRounds bool
+
+	// Unfinished opens the features that have a known loss or wrong answer. It is for tests. See journal/6100.
+	Unfinished bool
+
 	Access credentials.Settings
 	Policy placement.Policy
 	Tasks  runner.Settings
@@ -121,6 +129,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 		"refuse writes when the disk has less free space than this; tasks must leave half as much again")
 	flags.BoolVar(&c.NoDiskReserve, "no-disk-reserve", c.NoDiskReserve,
 		"set no disk space aside, which saves about 95MiB; on a full disk the node then waits, and cannot vote or start")
+	flags.BoolVar(&c.NoPacedRounds, "no-paced-rounds", c.NoPacedRounds,
+		"replicate each request at once even when busy, which saves up to 10ms of latency and takes much more CPU")
 	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
 	flags.Var(&c.BackfillRate, "backfill-rate",
 		"the most that new standbys copy into the whole cell each second; give all its nodes the same (default: 64MiB for each checkout node)")

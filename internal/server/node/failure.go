@@ -3,7 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -55,13 +55,15 @@ func isDiskFailure(err error) bool {
 
 // setAsideIfDamaged lets the next process start without a store that is corrupt or cannot be read.
 func (p *plane) setAsideIfDamaged(cause error) error {
-	switch read := p.reads.failed.Load(); {
+	switch {
 	case errors.Is(cause, store.ErrCorrupt):
 		return p.setStoreAside(nil)
 	case errors.Is(cause, raftlog.ErrDamaged):
 		p.flushIfPossible() // The log may have been the only other place that has the store's latest writes.
-	case read != nil && p.isBadSectorOfStore(read):
-		return p.setStoreAside(read)
+	default:
+		if read := p.findBadSectorOfStore(); read != nil {
+			return p.setStoreAside(read)
+		}
 	}
 	return nil
 }
@@ -75,18 +77,20 @@ func (p *plane) flushIfPossible() {
 	}
 }
 
-// isBadSectorOfStore reports whether a read of the store keeps failing on a disk that otherwise works.
-func (p *plane) isBadSectorOfStore(read *failedRead) bool {
-	if filepath.Dir(read.Path) != p.pathOf(storeDir) {
-		return false
-	}
-	for range rereads {
+// findBadSectorOfStore returns a read of the store that keeps failing on a disk that otherwise works, or nil.
+func (p *plane) findBadSectorOfStore() *failedRead {
+	reads := p.reads.failuresWithin(p.pathOf(storeDir))
+	for i := 0; i < rereads && len(reads) > 0; i++ {
 		time.Sleep(rereadPause)
-		if !isUnreadable(read.repeat(p.fs)) || probe(p.fs, p.pathOf(probeFile)) != nil {
-			return false
+		reads = slices.DeleteFunc(reads, func(read failedRead) bool { return !isUnreadable(read.repeat(p.fs)) })
+		if probe(p.fs, p.pathOf(probeFile)) != nil {
+			return nil
 		}
 	}
-	return true
+	if len(reads) == 0 {
+		return nil
+	}
+	return &reads[len(reads)-1]
 }
 
 // probe writes, syncs and reads a small file.

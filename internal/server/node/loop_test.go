@@ -29,11 +29,10 @@ func TestNoRequestIsJudgedByATimeFromBeforeItArrived(t *testing.T) {
 		n.requests <- requestBatch{requests: []replica.Request{{Command: read, Position: read.Position(), Caller: answer}}}
 		return time.Now().Add(-time.Second) // The clock was read, and the request came during the stall that followed.
 	}
-	if n.turn(nil, requestBatch{}); len(answer) > 0 {
+	if n.turn(); len(answer) > 0 {
 		t.Fatal("the request was answered in the turn that had begun before it came")
 	}
-	n.nextIntake = 0
-	if n.turn(nil, requestBatch{}); len(answer) == 0 {
+	if n.turn(); len(answer) == 0 {
 		t.Error("the next turn did not answer the request")
 	}
 }

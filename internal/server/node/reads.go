@@ -5,13 +5,16 @@ import (
 	"io"
 	iofs "io/fs"
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A readWatcher is a file system that times reads, and remembers the first that failed. It sees those of Pebble's
+// A readWatcher is a file system that times reads, and remembers some that failed. It sees those of Pebble's
 // background jobs too, whatever Pebble makes of their errors.
 type readWatcher struct {
 	vfs.FS
@@ -21,8 +24,12 @@ type readWatcher struct {
 	// because the one in that slot is older.
 	began [8]atomic.Int64
 
-	failed atomic.Pointer[failedRead]
+	mu     sync.Mutex
+	failed []failedRead // The latest of each file, oldest first.
 }
+
+// maxFailedReads bounds the files whose failures are remembered.
+const maxFailedReads = 16
 
 // A failedRead is a part of a file that could not be read. Its size is zero if the file could not be opened.
 type failedRead struct {
@@ -45,9 +52,21 @@ func (w *readWatcher) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 }
 
 func (w *readWatcher) note(read failedRead, err error) {
-	if isUnreadable(err) {
-		w.failed.CompareAndSwap(nil, new(read))
+	if !isUnreadable(err) {
+		return
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failed = append(slices.DeleteFunc(w.failed, func(earlier failedRead) bool { return earlier.Path == read.Path }), read)
+	w.failed = w.failed[max(0, len(w.failed)-maxFailedReads):]
+}
+
+// failuresWithin returns the failed reads of the files under a folder, at any depth. The node may have survived some of
+// them, so the first need not be the one that stopped it.
+func (w *readWatcher) failuresWithin(dir string) []failedRead {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(w.failed), func(read failedRead) bool { return !strings.HasPrefix(read.Path, dir+"/") })
 }
 
 func isUnreadable(err error) bool {

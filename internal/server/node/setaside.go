@@ -42,7 +42,7 @@ func (p *plane) noteUnreadable(folder string, read failedRead) error {
 	if err != nil {
 		return err
 	}
-	read.Path = filepath.Join(p.pathOf(folder), filepath.Base(read.Path))
+	read.Path = filepath.Join(p.pathOf(folder), strings.TrimPrefix(read.Path, p.pathOf(storeDir)))
 	earlier := slices.DeleteFunc(p.loadUnreadable().Stores, func(s unreadableStore) bool { return s.folder() == folder })
 	return p.saveUnreadable(unreadableStores{Stores: append(earlier, unreadableStore{read, logStart})})
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -39,7 +41,15 @@ type unreadableStore struct {
 	LogStart string `json:"log_start"` // The log's first file when the store was set aside.
 }
 
-func (s unreadableStore) folder() string { return filepath.Base(filepath.Dir(s.Path)) }
+// folder returns the name under which the store was set aside. The file may be in a subfolder of that.
+func (s unreadableStore) folder() string {
+	for _, name := range slices.Backward(strings.Split(filepath.Dir(s.Path), "/")) {
+		if strings.HasPrefix(name, damagedDir) {
+			return name
+		}
+	}
+	return ""
+}
 
 func (u unreadableStores) last() *unreadableStore { return &u.Stores[len(u.Stores)-1] }
 
@@ -87,7 +97,7 @@ func (p *plane) canUseAgain(u unreadableStores) bool {
 		p.saveUnreadable(unreadableStores{}) // If this fails, the next call tries again.
 		return false
 	}
-	return u.last().Size >= 0 && u.last().repeat(p.fs) == nil
+	return u.last().Size >= 0 && u.last().folder() != "" && u.last().repeat(p.fs) == nil
 }
 
 func (p *plane) storeIsEmpty() bool {
@@ -156,8 +166,8 @@ func (p *plane) copyReplicasBack(cfg Config, u unreadableStores) unreadableStore
 	u.Wanted = nil
 	if err != nil {
 		p.cfg.Logger.Error("cannot copy replicas from the store that was set aside", "error", err)
-		if read := reads.failed.Load(); read != nil {
-			u.last().failedRead = *read
+		if failed := reads.failuresWithin(options.Dir); len(failed) > 0 {
+			u.last().failedRead = failed[len(failed)-1]
 			return u
 		}
 	}

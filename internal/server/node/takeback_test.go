@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
@@ -26,7 +27,10 @@ func newUnluckyNode(t *testing.T) unluckyNode { return newUnluckyNodeOn(t, vfs.N
 
 func newUnluckyNodeOn(t *testing.T, fs vfs.FS) unluckyNode {
 	cfg := Config{DataDir: "/data", Logger: slog.New(slog.DiscardHandler), NoDiskReserve: true}.withDefaults()
-	n := unluckyNode{newPlane(t.Context(), nil, cfg, fs, nil), t}
+	sockets, err := poller.New()
+	n := unluckyNode{newPlane(t.Context(), nil, cfg, fs, nil, sockets), t}
+	n.must(err)
+	t.Cleanup(func() { sockets.Close() })
 	n.must(n.openLogAndStore(cfg))
 	n.must(n.log.Take().Perform())
 	t.Cleanup(n.closeDisk)
