@@ -1289,18 +1289,10 @@ func (x *ScanRequest) GetCell() string {
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-<<<<<<< HEAD
 	// There may be keys after this page, even if it is short. Each page is a read of its own.
-	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	// There are keys after this page.
-	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-=======
-	// There are keys after this page.
 	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// With all and more: where the next page starts.
 	Cursor        *string  `protobuf:"bytes,3,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`

@@ -18,12 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-<<<<<<< HEAD
-	"github.com/cellstone/cellstone/internal/storage/durable"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	"github.com/cellstone/cellstone/internal/model/kv"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	"github.com/cellstone/cellstone/internal/storage/durable"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )

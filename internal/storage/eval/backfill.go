@@ -3,6 +3,7 @@ package eval
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
@@ -86,8 +87,7 @@ const pageReaderLife = 2 * time.Minute
 
 // pullPage answers a pull that has a PageRequest. With no Limit, it tells only how far the follower has copied.
 func (e *Evaluator) pullPage(f *Follower, p Pull, answer *Pulled) (deflated []byte, err error) {
-	span := &e.batch.Meta.Span
-	answer.Ready = !f.Lost && !f.Ahead && !e.awaits(*f) && !span.Incomplete && e.hasAllOf(span.Backlog.Followers[0])
+	answer.Ready = !f.Lost && !f.Ahead && !e.awaits(*f) && e.mayBeCopied()
 	answer.Copied = f.Copied
 
 	maps.DeleteFunc(e.pageReaders, func(_ uint64, r pageReader) bool { return e.now.Mono-r.usedAt > pageReaderLife })
@@ -105,7 +105,7 @@ func (e *Evaluator) pullPage(f *Follower, p Pull, answer *Pulled) (deflated []by
 	if from.Place != "" {
 		piece.Last = max(piece.First, min(piece.Last, from.Last))
 	}
-	page := Effects{Meta: Meta{Clock: e.batch.Meta.Clock, Window: Window{Forgotten: e.batch.Meta.Window.Forgotten}}}
+	page := Effects{Meta: e.batch.Meta.forFollower(e.bounds.Table)}
 	place, err := e.view.reader.Dump(piece, []byte(from.Place), min(p.Limit, maxPull), &page)
 	if err != nil {
 		return nil, err
@@ -126,7 +126,8 @@ func (e *Evaluator) pullPage(f *Follower, p Pull, answer *Pulled) (deflated []by
 	}
 	e.pageReaders[p.Page.Reader] = pageReader{next: next, usedAt: e.now.Mono}
 	answer.Page = &PageExtent{From: from, Next: next}
-	page.subtractLead(e.leadSeenByBoth(p.Now))
+	page.Retries = slices.DeleteFunc(page.Retries, e.isExpiredRetry)
+	e.conversionFor(p.Now).apply(&page)
 	return Deflate(codec.AppendBytes(nil, AppendEffects(make([]byte, 0, contentsSize(&page)+maxHeaderSize), &page))), nil
 }
 
@@ -172,33 +173,64 @@ type Backfilled struct {
 // streamedKeys are the keys that a stream has lately changed, during one session of a backfill. Only the leader has them,
 // so the session ends with its term.
 type streamedKeys struct {
-	session uint64            // Zero for none.
-	bounds  keyspace.Bounds   // The range's, as the session began.
-	changed map[string]uint64 // The mark of each key's last change, if that is above floor.
+	session uint64                 // Zero for none.
+	bounds  keyspace.Bounds        // The range's, as the session began.
+	changed map[streamedKey]uint64 // The mark of each key's last change, if that is above floor.
 	size    int
 	mark    uint64
 	floor   uint64
 }
 
+// A streamedKey names a row, or else the records of an undated ID. Such an ID can be used again, so a page may have a record
+// of its earlier use.
+type streamedKey struct {
+	retryKey
+	key string
+}
+
+func keyOfChange(c *Change) streamedKey {
+	return streamedKey{retryKey{position: c.Position}, string(c.Key)}
+}
+
+func keyOfRetry(r *Retry) streamedKey { return streamedKey{retryKey: retryKey{r.Position, r.ID}} }
+
 // maxStreamedKeys bounds the bytes of streamedKeys. They hold about a second of writes, unless the stream is far behind.
 // The session then ends, and another begins at the stored cursor.
 const (
-	maxStreamedKeys     = 16 << 20
-	streamedKeyOverhead = 32
+	maxStreamedKeys     = 32 << 20
+	streamedKeyOverhead = 64
 )
 
-func (k *streamedKeys) note(key []byte) {
+// note is told of each shipment that the range takes.
+func (k *streamedKeys) note(shipment *Effects) {
 	if k.session == 0 {
 		return
 	}
-	k.mark++
-	before := len(k.changed)
-	if k.changed[string(key)] = k.mark; len(k.changed) > before {
-		k.size += len(key) + streamedKeyOverhead
+	for i := range shipment.Changes {
+		k.add(keyOfChange(&shipment.Changes[i]))
+	}
+	for i := range shipment.Retries {
+		if retry := &shipment.Retries[i]; !retry.ID.Dated() {
+			k.add(keyOfRetry(retry))
+		}
 	}
 	if k.size > maxStreamedKeys {
 		*k = streamedKeys{}
 	}
+}
+
+func (k *streamedKeys) add(key streamedKey) {
+	k.mark++
+	before := len(k.changed)
+	if k.changed[key] = k.mark; len(k.changed) > before {
+		k.size += len(key.key) + streamedKeyOverhead
+	}
+}
+
+// removeFrom removes from a page whatever may be older than what the stream has brought.
+func (k *streamedKeys) removeFrom(page *Effects) {
+	page.Changes = slices.DeleteFunc(page.Changes, func(c Change) bool { return k.changed[keyOfChange(&c)] != 0 })
+	page.Retries = slices.DeleteFunc(page.Retries, func(r Retry) bool { return k.changed[keyOfRetry(&r)] != 0 })
 }
 
 func (k *streamedKeys) forgetUpTo(mark uint64) {
@@ -209,7 +241,7 @@ func (k *streamedKeys) forgetUpTo(mark uint64) {
 	for key, changed := range k.changed {
 		if changed <= mark {
 			delete(k.changed, key)
-			k.size -= len(key) + streamedKeyOverhead
+			k.size -= len(key.key) + streamedKeyOverhead
 		}
 	}
 }
@@ -222,7 +254,7 @@ func (e *Evaluator) backfill(b Backfill, encoded []byte, full bool) (answer Back
 	case !answer.Follows || answer.Cursor.Done || b.Session == 0:
 		return answer, nil
 	case b.Extent == nil:
-		*keys = streamedKeys{session: b.Session, bounds: e.bounds, changed: map[string]uint64{}}
+		*keys = streamedKeys{session: b.Session, bounds: e.bounds, changed: map[streamedKey]uint64{}}
 		answer.InSession = true
 		return answer, nil
 	case b.Session != keys.session || keys.bounds != e.bounds || b.Mark < keys.floor || b.Extent.From.Within(e.bounds) != answer.Cursor:
@@ -238,9 +270,7 @@ func (e *Evaluator) backfill(b Backfill, encoded []byte, full bool) (answer Back
 		return answer, nil
 	}
 	keys.forgetUpTo(b.Mark)
-	for i := range page.Changes {
-		_, page.Changes[i].Superseded = keys.changed[string(page.Changes[i].Key)]
-	}
+	keys.removeFrom(&page)
 	e.take(&page)
 	span.Backfill, e.stamp = b.Extent.Next.Within(e.bounds), true
 	if answer.Taken, answer.Cursor = true, span.Backfill; span.Backfill.Done {

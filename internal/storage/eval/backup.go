@@ -195,19 +195,13 @@ func (e *Evaluator) hasRows(bounds keyspace.Bounds, s Step) (found bool, next *P
 	return false, nil, nil
 }
 
-<<<<<<< HEAD
-// load takes rows until it comes to one that is out of bounds or fenced off, or the batch is full. They get new versions,
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// load takes rows until it comes to one that is out of bounds, or the batch is full. They get new versions,
-=======
 func (s Step) counts(p keyspace.Position, key []byte) bool {
 	table, _, _ := sharedtable.ParseKey(key)
 	_, listed := slices.BinarySearch(s.SharedTables, string(table))
 	return !kv.IsFeedKey(p, key) && (listed || len(s.SharedTables) == 0)
 }
 
-// load takes rows until it comes to one that is out of bounds, or the batch is full. They get new versions,
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+// load takes rows until it comes to one that is out of bounds or fenced off, or the batch is full. They get new versions,
 // because a stream copies by version. None is replaced, so a repeat undoes nothing.
 func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *Report) error {
 	if e.writeRefusal(new(kv.Command)).Code != kv.OK {

@@ -103,6 +103,9 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 	var page Effects
 	answer.Place, err = e.view.reader.Dump(bounds, l.Place, comparedPage, &page)
 	for _, c := range page.Changes {
+		if kv.IsFeedKey(c.Position, c.Key) {
+			continue
+		}
 		writtenSince := span.Role.Epoch > l.Retired && c.Row.Version > span.Backlog.Start
 		createdSince := writtenSince && !c.Row.Carried || l.Retired < span.Role.LossEpoch && !e.isInherited(c.Row)
 		if createdSince || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.

@@ -87,36 +87,6 @@ func (c conversion) apply(effects *Effects) {
 	}
 }
 
-<<<<<<< HEAD
-// applyToEntry is apply for an encoded entry. The result is no longer than the entry.
-func (c conversion) applyToEntry(entry []byte) ([]byte, error) {
-	if c == (conversion{}) {
-		return entry, nil
-	}
-	var effects Effects
-	if err := effects.Parse(entry); err != nil {
-		return nil, err
-	}
-	c.apply(&effects)
-	return AppendEffects(nil, &effects), nil
-}
-
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// entryWithoutLead is subtractLead for an encoded entry. The result is no longer than the entry.
-func entryWithoutLead(entry []byte, lead kv.Timestamp) ([]byte, error) {
-	if lead == 0 {
-		return entry, nil
-	}
-	var effects Effects
-	if err := effects.Parse(entry); err != nil {
-		return nil, err
-	}
-	effects.subtractLead(lead)
-	return AppendEffects(nil, &effects), nil
-}
-
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 // leadToKeepAs returns the Span.KeptLead of a range that is about to begin an epoch in some mode. After a planned move the
 // old home may become the standby, with the rows that it has. Their expiries include its lead, so it keeps that lead,
 // and adds it to the expiries that it is sent.

@@ -120,7 +120,7 @@ func AppendRetry(b []byte, retry *Retry) []byte {
 	return codec.AppendBytes(kv.AppendRequestID(codec.AppendWord(b, retry.Position), retry.ID), retry.Record)
 }
 
-// ReadRetry decodes a retry record, which aliases the input.
+// ReadRetry decodes a retry record, which aliases the input. Only its entry says whether it is Lasting.
 func ReadRetry(r *codec.Reader) Retry {
 	return Retry{Position: keyspace.Position(r.Word()), ID: kv.ReadRequestID(r), Record: r.Bytes()}
 }
@@ -186,20 +186,14 @@ func (e *Effects) ParseWithOffsets(b []byte, found func(offset int)) error {
 	e.ClearSlot, e.Ship, e.Trim = flags&effectsClearSlot != 0, flags&effectsShip != 0, flags&effectsTrim != 0
 	e.Changes, e.Retries = e.Changes[:0], e.Retries[:0]
 	for range r.Count(smallestItem) {
-<<<<<<< HEAD
-		retry := ReadRetry(r)
-		retry.Lasting = flags&effectsHaveLasting != 0 && !retry.ID.Dated() && r.Bool()
-		e.Retries = append(e.Retries, retry)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		e.Retries = append(e.Retries, ReadRetry(r))
-=======
 		found(len(b) - r.Len())
 		e.Changes = append(e.Changes, ReadChange(r, e.Meta.Clock))
 	}
 	for range r.Count(smallestItem) {
 		found(len(b) - r.Len())
-		e.Retries = append(e.Retries, ReadRetry(r))
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		retry := ReadRetry(r)
+		retry.Lasting = flags&effectsHaveLasting != 0 && !retry.ID.Dated() && r.Bool()
+		e.Retries = append(e.Retries, retry)
 	}
 	e.ClearOwnIDSlot = flags&effectsClearOwnIDSlot != 0
 	if e.DropKept, e.Kept = flags&effectsDropKept != 0, nil; flags&effectsHaveKept != 0 {
@@ -210,30 +204,6 @@ func (e *Effects) ParseWithOffsets(b []byte, found func(offset int)) error {
 	return r.Finish()
 }
 
-<<<<<<< HEAD
-func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
-	for range r.Count(smallestItem) {
-		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
-		changes = append(changes, Change{
-			Position: p, Key: key,
-			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
-			Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
-			Row: Row{
-				Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes(),
-				Carried: flags&changeCarried != 0,
-			},
-		})
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
-	for range r.Count(smallestItem) {
-		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
-		changes = append(changes, Change{
-			Position: p, Key: key,
-			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
-			Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
-			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
-		})
-=======
 // ReadChange decodes a change of the entry that has some Meta.Clock. It aliases the input.
 func ReadChange(r *codec.Reader, clock kv.Timestamp) Change {
 	p, key := ReadChangedKey(r)
@@ -242,8 +212,10 @@ func ReadChange(r *codec.Reader, clock kv.Timestamp) Change {
 		Position: p, Key: key,
 		Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
 		Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
-		Row: Row{Version: clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		Row: Row{
+			Version: clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes(),
+			Carried: flags&changeCarried != 0,
+		},
 	}
 }
 

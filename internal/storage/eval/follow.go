@@ -116,14 +116,8 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 			break
 		}
 		e.take(&s.effects)
-<<<<<<< HEAD
 		e.boundSharedValues()
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-		for j := range s.effects.Changes {
-			e.streamedKeys.note(s.effects.Changes[j].Key)
-		}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		e.streamedKeys.note(&s.effects)
 		span.Applied = s.number
 		span.Through = max(span.Through, s.at)
 		e.stamp = true

@@ -233,7 +233,8 @@ func encodeApplied(a *Applied) []byte {
 	b := appendBounds([]byte{binaryApplyHeader}, a.Bounds)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.Role.Epoch), a.Role.Revision), a.Role.Mode)
 	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, a.Role.Source), a.Role.LagLimit), a.Role.LossEpoch)
-	return appendFlags(codec.AppendInt(codec.AppendUint(b, a.Number), a.Through), a.Done, a.Incomplete, a.Crowded, a.Role.WaitRemote)
+	b = codec.AppendInt(codec.AppendUint(codec.AppendInt(b, a.Role.LossBegan), a.Number), a.Through)
+	return appendFlags(b, a.Done, a.Incomplete, a.Crowded, a.Role.WaitRemote, a.Role.NeedsLease, a.Role.HasCandidate)
 }
 
 func decodeApplied(r *codec.Reader, a *Applied) error {
@@ -241,9 +242,10 @@ func decodeApplied(r *codec.Reader, a *Applied) error {
 	a.Role = Role{
 		Epoch: fleet.Epoch(r.Uint()), Revision: fleet.Revision(r.Uint()), Mode: Mode(r.UintUpTo(math.MaxUint8)),
 		Source: fleet.StreamID(r.UintUpTo(math.MaxUint32)), LagLimit: time.Duration(r.Int()), LossEpoch: fleet.Epoch(r.Uint()),
+		LossBegan: kv.Version(r.Int()),
 	}
 	a.Number, a.Through = r.Uint(), kv.Timestamp(r.Int())
-	readFlags(r, &a.Done, &a.Incomplete, &a.Crowded, &a.Role.WaitRemote)
+	readFlags(r, &a.Done, &a.Incomplete, &a.Crowded, &a.Role.WaitRemote, &a.Role.NeedsLease, &a.Role.HasCandidate)
 	return r.Finish()
 }
 

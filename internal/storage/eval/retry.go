@@ -58,25 +58,9 @@ func (e *Evaluator) fingerprint(cmd *kv.Command) fingerprint {
 }
 
 // recall settles a request that has been answered before, or might have been.
-<<<<<<< HEAD
 func (e *Evaluator) recall(cmd *kv.Command, p keyspace.Position, print fingerprint) (_ kv.Result, settled bool, err error) {
 	if !e.fresh.surelyNew(cmd.ID) {
 		first, found, err := e.findRecord(p, cmd.ID)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (e *Evaluator) recall(id kv.RequestID, p keyspace.Position, print fingerprint) (_ kv.Result, settled bool, err error) {
-	if !e.fresh.surelyNew(id) {
-		record, found := e.view.retries[retryKey{p, id}]
-		if !found {
-			record, found, err = e.view.reader.Retry(e.bounds.Table, p, id)
-		}
-=======
-func (e *Evaluator) recall(id kv.RequestID, p keyspace.Position, print fingerprint) (_ kv.Result, settled bool, err error) {
-	if !e.fresh.surelyNew(id) {
-		record, found := e.view.retry(p, id)
-		if !found {
-			record, found, err = e.view.reader.Retry(e.bounds.Table, p, id)
-		}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		if err != nil {
 			return kv.Result{}, false, err
 		}
@@ -98,6 +82,7 @@ func (e *Evaluator) Refuse(cmd *kv.Command, p keyspace.Position, code kv.Code) (
 	result.Code = e.refusal(cmd)
 	settled := result.Code != kv.OK
 	if !settled && !cmd.ID.IsZero() {
+		cmd.WaitRemote = e.WaitsForStandby(cmd)
 		result, settled, err = e.recall(cmd, p, e.fingerprint(cmd))
 	}
 	if !settled {

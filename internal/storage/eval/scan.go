@@ -24,12 +24,21 @@ func (e *Evaluator) scan(op *kv.Op, p keyspace.Position, shared bool) (kv.Result
 	if acrossTags {
 		within.Last = min(segment.Last, e.bounds.Last)
 	}
-	page, reached, err := e.readPage(op, within, acrossTags, shared)
+	start := startOfScan(op, within)
+	resume := start
+	if !acrossTags {
+		var err error
+		if resume, err = e.skipDead(p, start); err != nil {
+			return kv.Result{}, err
+		}
+	}
+	page, reached, err := e.readPage(op, within, resume, acrossTags, shared)
 
 	// Each of these items is not Found: it is only the place to go on from.
 	switch {
 	case !acrossTags && page.More && len(page.Items) == 0:
-		page.Items = []kv.Item{{Key: reached.Key}}
+		page.Items = []kv.Item{{Key: reached.Key, Version: kv.ScanAgain}}
+		e.deadStretches.add(p, start, reached.Key, e.now.Mono)
 	case acrossTags && page.More:
 		segment.First = reached.Position
 		page.Items = append(page.Items, kv.Item{Key: reached.Key, Value: segment.Encode()})
@@ -47,16 +56,20 @@ func RehearseScan(reader Reader, table keyspace.TableID, p keyspace.Position, op
 	_, _ = e.scan(op, p, false) // The scan itself will meet any error.
 }
 
-// readPage also returns the last row that it has listed or stepped over.
-func (e *Evaluator) readPage(op *kv.Op, within keyspace.Bounds, bulk, shared bool) (page kv.Result, reached Keyed, _ error) {
-	var start []byte
+// startOfScan returns the first key that a scan may list at its first position.
+func startOfScan(op *kv.Op, within keyspace.Bounds) (start []byte) {
 	if len(op.After) > 0 {
 		start = append(bytes.Clone(op.After), 0)
 	}
-	inKeyOrder := within.First == within.Last
-	if inKeyOrder && bytes.Compare(start, op.Key) < 0 {
-		start = op.Key
+	if within.First == within.Last && bytes.Compare(start, op.Key) < 0 {
+		return op.Key
 	}
+	return start
+}
+
+// readPage also returns the last row that it has listed or stepped over.
+func (e *Evaluator) readPage(op *kv.Op, within keyspace.Bounds, start []byte, bulk, shared bool) (page kv.Result, reached Keyed, _ error) {
+	inKeyOrder := within.First == within.Last
 	listedBytes, readBytes, skipped := 0, 0, 0
 	for row, err := range e.view.rows(within, start) {
 		if err != nil {

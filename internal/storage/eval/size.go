@@ -36,13 +36,7 @@ const (
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the
 // encodings, with the widest possible numbers.
 const (
-<<<<<<< HEAD
-	maxHeaderSize  = 1000 // Meta, the flags, and the lengths of the lists.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	maxHeaderSize  = 960 // Meta, the flags, and the lengths of the lists.
-=======
-	maxHeaderSize  = 1120 + maxPlaceSize // Meta, the flags, and the lengths of the lists.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	maxHeaderSize  = 1160 + maxPlaceSize // Meta, the flags, and the lengths of the lists.
 	changeOverhead = 32
 	retryOverhead  = 40
 

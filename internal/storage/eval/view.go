@@ -17,16 +17,8 @@ import (
 type view struct {
 	reader  Reader
 	table   keyspace.TableID
-<<<<<<< HEAD
-	changes map[string]pendingChange
-	retries map[retryKey]pendingRetry
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	changes map[string]pendingChange
-	retries map[retryKey][]byte
-=======
 	changes pending[pendingChange] // The latest for each key.
 	retries pending[Retry]
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	stored    kv.Timestamp // The clock of the last entry that the store has.
 	lastWrite kv.Timestamp // And of the last that holds more than a clock.
@@ -41,28 +33,12 @@ type pendingChange struct {
 	place int    // Where in that batch.
 }
 
-<<<<<<< HEAD
-type pendingRetry struct {
-	record []byte
-	layer  uint64
-}
-
 type retryKey struct {
 	position keyspace.Position
 	id       kv.RequestID
 }
 
-// A layer lists what one batch put in the view.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-type retryKey struct {
-	position keyspace.Position
-	id       kv.RequestID
-}
-
-// A layer lists what one batch put in the view.
-=======
 // A layer says how much had been put in the view when a batch ended.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 type layer struct {
 	index            uint64
 	clock            kv.Timestamp
@@ -73,18 +49,12 @@ type layer struct {
 var viewSeed = maphash.MakeSeed()
 
 func newView(reader Reader, table keyspace.TableID, clock kv.Timestamp) view {
-<<<<<<< HEAD
-	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey]pendingRetry{}}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey][]byte{}}
-=======
 	return view{reader: userRows{reader}, table: table, stored: clock}
 }
 
 // change returns a key's pending change, or nil. A row of the change feed may have the same key as a user's, at another position.
 func (v *view) change(p keyspace.Position, key []byte) *pendingChange {
 	return v.changes.find(maphash.Bytes(viewSeed, key), func(c *pendingChange) bool { return c.Position == p && bytes.Equal(c.Key, key) })
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // place returns where the open batch has changed a key, if it has.
@@ -105,34 +75,27 @@ func (v *view) write(c Change, place int) {
 	}
 }
 
-// retry returns a request's pending record, if it has one.
-func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool) {
+// retry returns a request's record, if it has one.
+func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
 	if r := v.retries.find(hashOfRequest(p, id), func(r *Retry) bool { return r.Position == p && r.ID == id }); r != nil {
-		return r.Record, true
+		return r.Record, true, nil
 	}
-	return nil, false
+	return v.reader.Retry(v.table, p, id)
 }
 
 func (v *view) remember(retry Retry) {
-<<<<<<< HEAD
-	key, record := retryKey{retry.Position, retry.ID}, retry.Record
-	if !retry.ID.Dated() {
-		record = BetterRecord(record, v.retries[key].record)
-	}
-	v.retries[key] = pendingRetry{record, v.open.number}
-	v.open.retries = append(v.open.retries, key)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	key := retryKey{retry.Position, retry.ID}
-	v.retries[key] = retry.Record
-	v.open.retries = append(v.open.retries, key)
-=======
 	p, id := retry.Position, retry.ID
-	v.retries.replace(hashOfRequest(p, id), retry, func(r *Retry) bool { return r.Position == p && r.ID == id })
+	hash, same := hashOfRequest(p, id), func(r *Retry) bool { return r.Position == p && r.ID == id }
+	if !id.Dated() { // Only such an ID can have several records.
+		if old := v.retries.find(hash, same); old != nil {
+			retry.Record = BetterRecord(retry.Record, old.Record)
+		}
+	}
+	v.retries.replace(hash, retry, same)
 }
 
 func hashOfRequest(p keyspace.Position, id kv.RequestID) uint64 {
 	return maphash.Comparable(viewSeed, [...]uint64{uint64(p), uint64(id.Born), id.Session, id.Seq})
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func (v *view) seal(index uint64, clock kv.Timestamp) {
@@ -150,38 +113,8 @@ func (v *view) release(stored uint64) {
 	for len(v.sealed) > 0 && v.sealed[0].index <= stored {
 		oldest := v.sealed[0]
 		v.sealed, v.stored = v.sealed[1:], oldest.clock
-<<<<<<< HEAD
-		for _, key := range oldest.keys {
-			if c, ok := v.changes[key]; ok && c.layer == oldest.number {
-				delete(v.changes, key)
-			}
-		}
-		for _, key := range oldest.retries {
-			if key.id.Dated() || v.retries[key].layer == oldest.number { // Only an undated ID can be used again.
-				delete(v.retries, key)
-			}
-		}
-	}
-	// A change that outlived its layer would hide the store's row for the rest of the term.
-	if len(v.sealed) == 0 && len(v.changes) > len(v.open.keys) {
-		panic(fmt.Sprintf("eval: the store has every entry, and %d changes still hide it", len(v.changes)))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		for _, key := range oldest.keys {
-			if c, ok := v.changes[key]; ok && c.layer == oldest.number {
-				delete(v.changes, key)
-			}
-		}
-		for _, key := range oldest.retries {
-			delete(v.retries, key)
-		}
-	}
-	// A change that outlived its layer would hide the store's row for the rest of the term.
-	if len(v.sealed) == 0 && len(v.changes) > len(v.open.keys) {
-		panic(fmt.Sprintf("eval: the store has every entry, and %d changes still hide it", len(v.changes)))
-=======
 		v.changes.dropThrough(oldest.changes)
 		v.retries.dropThrough(oldest.retries)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 }
 
@@ -192,23 +125,8 @@ func (v *view) row(p keyspace.Position, key []byte) (Row, bool, error) {
 	return v.reader.Row(v.table, p, key)
 }
 
-<<<<<<< HEAD
-func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
-	if pending, ok := v.retries[retryKey{p, id}]; ok {
-		return pending.record, true, nil
-	}
-	return v.reader.Retry(v.table, p, id)
-}
-
-// rows merges the pending changes at p with the stored rows, from start on.
-func (v *view) rows(p keyspace.Position, start []byte) iter.Seq2[Keyed, error] {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// rows merges the pending changes at p with the stored rows, from start on.
-func (v *view) rows(p keyspace.Position, start []byte) iter.Seq2[Keyed, error] {
-=======
 // rows merges the pending changes in bounds with the stored rows, from key start of the first position.
 func (v *view) rows(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error] {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	var pending []Keyed
 	for c := range v.changes.all() {
 		row := Keyed{Position: c.Position, Key: c.Key, Row: c.Row}
