@@ -165,14 +165,8 @@ func (done *completion) result() (Result, error) {
 	if done.answer == nil {
 		return Result{}, done.failure()
 	}
-<<<<<<< HEAD
-	result := resultOf(done.answer, done.call.queue.Load())
-	result.id = done.call.sentID()
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	result := resultOf(done.answer, done.call.queue.Load())
-=======
 	result := resultOf(done.answer, done.call.queue.Load(), done.call.group == nil)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	result.id = done.call.sentID()
 	if done.call.attempts.ownID {
 		result.Duplicate = false // The client's own retries do not concern the caller.
 	}

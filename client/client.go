@@ -62,12 +62,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-<<<<<<< HEAD
 	"strings"
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	"sync"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"

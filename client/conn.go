@@ -41,18 +41,10 @@ type conn struct {
 	cancel  context.CancelCauseFunc // Closes the connection.
 	batcher *batcher
 
-<<<<<<< HEAD
-	wrote     atomic.Bool  // Something was sent since the last check for idleness.
-	lastHeard atomic.Int64 // When bytes last arrived, as the time since router.created.
-	roundTrip atomic.Int64 // The quickest of the dial and the lookups, as a time.Duration.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	wrote     atomic.Bool  // Something was sent since the last check for idleness.
-	lastHeard atomic.Int64 // When the last frame arrived, as the time since router.created.
-=======
 	wrote      atomic.Bool  // Something was sent since the last check for idleness.
 	usedLately atomic.Bool  // Likewise, since makeRoom last examined the connection.
-	lastHeard  atomic.Int64 // When the last frame arrived, as the time since router.created.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	lastHeard  atomic.Int64 // When bytes last arrived, as the time since router.created.
+	roundTrip  atomic.Int64 // The quickest of the dial and the lookups, as a time.Duration.
 
 	// The router's lock guards these fields.
 	node        *node // A seed's conn is handed to another node, by its own reader, once its cell is known.

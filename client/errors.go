@@ -45,13 +45,9 @@ const (
 	codeClientFull  = "client_full"
 	codeUnknownCell = "unknown_cell"
 	codeClosed      = "client_closed"
-<<<<<<< HEAD
 	codeApplied     = "already_applied" // The range knows that much of a request, and no longer has its answer.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 
 	codeUnknownInventory = "unknown_inventory"
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 )
 
 // An Error says why a call did not succeed, and whether anything changed.
@@ -72,14 +68,11 @@ type Error struct {
 }
 
 func (e *Error) Error() string {
-<<<<<<< HEAD
 	if e.Code == codeApplied {
 		return fmt.Sprintf("%s (%s); do not send it again", e.Message, e.Code)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
+	}
 	if e.Outcome == ErrUnknown && e.RequestID == "" {
 		return fmt.Sprintf("%s (%s); the write may take effect, once", e.Message, e.Code)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	if e.Outcome == ErrUnknown {
 		return fmt.Sprintf("%s (%s); the write may take effect, once: retry with request id %s", e.Message, e.Code, e.RequestID)

@@ -231,19 +231,15 @@ func (r *router) learnCells(c *conn, l *lookup, routes *wire.Routes, now time.Ti
 	if c.node.cell == r.nodes.seeds {
 		r.nodes.moveSeed(c.node, from)
 	}
-<<<<<<< HEAD
 	return from
 }
 
 // learnRoutes takes in an answer that says where a table is.
 func (r *router) learnRoutes(c *conn, l *lookup, routes *wire.Routes, now time.Time, done *completions) {
 	from := r.learnCells(c, l, routes, now)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	if l.locate.Have == nil && len(routes.Ranges) > 0 {
 		from.informant = c.node
 	}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	t := r.table(l.table)
 	t.trimRoutes(now)
 	t.learn(from, routes, now)

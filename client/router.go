@@ -81,24 +81,6 @@ type router struct {
 
 func newRouter(cfg Config, ids *idSource) *router {
 	r := &router{
-<<<<<<< HEAD
-		dial:     cfg.Dial,
-		token:    cfg.Token,
-		timeout:  cfg.Timeout,
-		maxBytes: int64(cfg.MaxPendingBytes),
-		ids:      ids,
-		created:  time.Now(),
-		nodes:    newNodeSet(cfg.Addrs, cfg.Watermarks),
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		dial:      cfg.Dial,
-		token:     cfg.Token,
-		timeout:   cfg.Timeout,
-		maxBytes:  int64(cfg.MaxPendingBytes),
-		ids:       ids,
-		created:   time.Now(),
-		connected: make(chan struct{}),
-		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
-=======
 		addrs:     slices.Clone(cfg.Addrs),
 		dial:      cfg.Dial,
 		token:     cfg.Token,
@@ -108,23 +90,13 @@ func newRouter(cfg Config, ids *idSource) *router {
 		maxRoutes: maxRoutes,
 		ids:       ids,
 		created:   time.Now(),
-		connected: make(chan struct{}),
 		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 		watermarks: cfg.Watermarks,
 	}
 	r.runQueue.sample = sampleRunQueue
-<<<<<<< HEAD
-	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
-	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
-	r.noteConnected = sync.OnceFunc(func() { close(r.connected) })
-=======
 	r.spareCalls.New = func() any { return new(call) }
-	r.noteConnected = sync.OnceFunc(func() { close(r.connected) })
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	return r
 }
 

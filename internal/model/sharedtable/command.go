@@ -26,10 +26,9 @@ func Rewrite(cmd *kv.Command, table string) (restore func(kv.Result) kv.Result) 
 		return rewriteScan(&cmd.Ops[0], table).restore
 	}
 	const usualOverhead = len("={}")
-	size, adds := 0, false
+	size := 0
 	for i := range cmd.Ops {
 		size += len(table) + usualOverhead + len(cmd.Ops[i].Key)
-		adds = adds || cmd.Ops[i].Kind == kv.Add
 	}
 	keys := make([]byte, 0, size)
 	for i := range cmd.Ops {
@@ -37,20 +36,22 @@ func Rewrite(cmd *kv.Command, table string) (restore func(kv.Result) kv.Result) 
 		keys = AppendKey(keys, table, cmd.Ops[i].Key)
 		cmd.Ops[i].Key = slices.Clip(keys[start:])
 	}
-	if adds {
-		return storedOps(cmd.Ops).restoreDetail
+	if slices.ContainsFunc(cmd.Ops, func(op kv.Op) bool { return op.Kind == kv.Add }) {
+		return restoreDetail // It must keep nothing of the command, since a parked write's operations are not counted as memory.
 	}
 	return nil
 }
 
-type storedOps []kv.Op
-
 // restoreDetail corrects the key that the failure of an Add quotes.
-func (ops storedOps) restoreDetail(result kv.Result) kv.Result {
-	if result.Detail != "" && result.FailedOp < len(ops) {
-		stored := ops[result.FailedOp].Key
-		_, key, _ := ParseKey(stored)
-		result.Detail = strings.Replace(result.Detail, strconv.Quote(string(stored)), strconv.Quote(string(key)), 1)
+func restoreDetail(result kv.Result) kv.Result {
+	start := strings.IndexByte(result.Detail, '"')
+	if start < 0 || result.Code != kv.NotANumber && result.Code != kv.Overflow {
+		return result
+	}
+	quoted, _ := strconv.QuotedPrefix(result.Detail[start:])
+	stored, _ := strconv.Unquote(quoted)
+	if _, key, ok := ParseKey([]byte(stored)); ok {
+		result.Detail = strings.Replace(result.Detail, quoted, strconv.Quote(string(key)), 1)
 	}
 	return result
 }
