@@ -3,9 +3,9 @@ package loan
 import (
 	"slices"
 	"testing"
-<<<<<<< HEAD
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -38,11 +38,8 @@ func TestALoanIsNotActiveOnADrainedNode(t *testing.T) {
 		if loans, err := call[[]adminapi.Loan](r, MethodList, nil); err != nil || string(loans[0].State) != want {
 			t.Errorf("draining=%v: the loan should be %s: %+v, %v", draining, want, loans, err)
 		}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-
-	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
-)
+	}
+}
 
 func TestNodesThatCannotRunImagesAreLentLast(t *testing.T) {
 	spares := machines{
@@ -52,6 +49,5 @@ func TestNodesThatCannotRunImagesAreLentLast(t *testing.T) {
 	}
 	if picked := spares.pick(3, nil).names(); !slices.Equal(picked, []string{"idle", "busy", "bare"}) {
 		t.Errorf("they are lent in the order %v", picked)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 }

@@ -26,20 +26,12 @@ type Settings struct {
 	User      string // If it is empty, each run gets a user ID of its own.
 	Ports     PortRange
 
-<<<<<<< HEAD
 	// TrustTasks has the node run anybody's tasks even if it cannot hide its credentials from them.
 	TrustTasks bool
 
-	OutputSize job.Bytes
-	CacheSize  job.Bytes
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	OutputSize job.Bytes
-	CacheSize  job.Bytes
-=======
 	OutputSize     job.Bytes
 	CacheSize      job.Bytes
 	ImageCacheSize job.Bytes
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	Secrets []string // Files that a root node's tasks must not read, whatever their mode.
 

@@ -184,21 +184,13 @@ func (r *run) restoreLimits() {
 }
 
 // environment takes nothing from the node's own but its PATH.
-<<<<<<< HEAD
 func (r *run) environment(order job.Assignment, token string) map[string]string {
-	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath), job.EnvAddr: r.site.Addr}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (r *run) environment(order job.Assignment) map[string]string {
-	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath), job.EnvAddr: r.site.Addr}
-=======
-func (r *run) environment(order job.Assignment) map[string]string {
 	env := map[string]string{"PATH": cmp.Or(os.Getenv("PATH"), defaultPath)}
 	if r.image != nil {
 		env = r.imageEnvironment()
 	}
 	env[job.EnvAddr] = r.site.Addr
 	maps.Copy(env, r.secretEnv)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	maps.Copy(env, order.Spec.Env)
 	env[job.EnvToken] = token
 	env[job.EnvJob], env[job.EnvTask], env[job.EnvLeaseEpoch] = r.id.Task.Job, strconv.Itoa(r.id.Task.Index), fmt.Sprint(r.id.Epoch)

@@ -104,13 +104,7 @@ func (r *Runner) Fitness() job.Fitness {
 	defer r.mu.Unlock()
 	return job.Fitness{
 		Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning,
-<<<<<<< HEAD
-		TrustedOnly: r.site.trustedOnly(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		DiskHangs: r.site.disk.hangs(supervisor.Now()),
-=======
-		NoImages: *r.site.noImages.Load(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		NoImages: *r.site.noImages.Load(), TrustedOnly: r.site.trustedOnly(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
 	}
 }
 

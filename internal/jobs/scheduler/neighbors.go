@@ -146,6 +146,12 @@ func (s *Scheduler) poll(t *actor.Task, spec job.Spec, mustFit bool) (cells []st
 	case unsure:
 		return nil, nil
 	}
+	for _, name := range names {
+		if why := rooms[name].NoImages; why != "" {
+			return nil, adminapi.Errorf(adminapi.Refused, "no_images", "no node that is large enough for the job can run images (%s)", why).
+				Advise("A node needs root and crun for that.")
+		}
+	}
 	return nil, neverFits(spec, rooms)
 }
 

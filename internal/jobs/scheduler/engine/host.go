@@ -54,13 +54,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 				room.pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
 			}
 		}
-<<<<<<< HEAD
 		if c := best(room.openTo(r.Demand), new(part), r.Demand); c != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if c := best(pools[r.Pool], new(part), r.Needs); c != nil {
-=======
-		if c := best(pools[r.Pool], new(part), r.Demand); c != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			b.reserve(c.node, grantor, r, reservationTerm+roundTrip)
 			b.nudge(c.node)
 			b.meetClaim(r.Demand)

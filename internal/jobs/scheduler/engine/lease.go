@@ -100,12 +100,7 @@ func (b *Board) grant(l *lease) {
 	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
 	if next.Version != t.Version {
-<<<<<<< HEAD
-		next.Streak = 0
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-		next.FailedStarts = 0
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		next.Streak, next.FailedStarts = 0, 0
 	}
 	t.set(next)
 	t.part.noteNode(n.ownName())

@@ -35,13 +35,7 @@ func (b *Board) Place() (offers int) {
 				b.stirred = true
 				return offers
 			}
-<<<<<<< HEAD
 			if c := best(open, l.tasks[0].part, l.Demand); c != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-			if c := best(pools[l.Pool], l.tasks[0].part, l.Needs); c != nil {
-=======
-			if c := best(pools[l.Pool], l.tasks[0].part, l.Demand); c != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 				b.offer(l.tasks[0], c.node)
 				c.take(l.Needs, 1)
 				offers++
@@ -74,13 +68,7 @@ func (b *Board) couldServe(d Demand) bool {
 }
 
 func (d Demand) exceeds(other Demand) bool {
-<<<<<<< HEAD
-	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Untrusted || !other.Untrusted)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return d.Pool == other.Pool && covers(d.Needs, other.Needs)
-=======
-	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Image || !other.Image)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Untrusted || !other.Untrusted) && (d.Image || !other.Image)
 }
 
 func covers(have, needs job.Resources) bool {
@@ -98,12 +86,8 @@ const (
 	unfit
 	shunned
 	clearing
-<<<<<<< HEAD
 	trustedOnly
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	noImages
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	tooSmall
 	shortOfCPU
 	shortOfMemory
@@ -111,15 +95,9 @@ const (
 
 var rejections = [...]string{
 	otherPool: "in another pool", silent: "silent", draining: "draining", unfit: "unfit", shunned: "failing to start tasks",
-<<<<<<< HEAD
 	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
 	trustedOnly: "unable to hide their keys and so only for the jobs of admins",
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
-=======
-	clearing: "still stopping other work", noImages: "unable to run images",
-	tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	noImages:    "unable to run images",
 }
 
 // rejection filters a node by all but its room.
@@ -141,23 +119,23 @@ func (b *Board) rejection(n *node, pool string) rejection {
 	return accepted
 }
 
-<<<<<<< HEAD
-// admits reports whether a task is trusted enough for the node.
-func (n *node) admits(d Demand) bool { return !d.Untrusted || !n.fitness.TrustedOnly }
+// refusal says why the node would not run a task, however much room it had.
+func (n *node) refusal(d Demand) rejection {
+	switch {
+	case d.Untrusted && n.fitness.TrustedOnly:
+		return trustedOnly
+	case d.Image && n.fitness.NoImages != "":
+		return noImages
+	}
+	return accepted
+}
+
+func (n *node) admits(d Demand) bool { return n.refusal(d) == accepted }
 
 func (n *node) shortage(d Demand) rejection {
 	switch free, needs := n.free(), d.Needs; {
 	case !n.admits(d):
-		return trustedOnly
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func (n *node) shortage(needs job.Resources) rejection {
-	switch free := n.free(); {
-=======
-func (n *node) shortage(d Demand) rejection {
-	switch free, needs := n.free(), d.Needs; {
-	case d.Image && n.fitness.NoImages != "":
-		return noImages
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		return n.refusal(d)
 	case !covers(n.fitness.Capacity, needs):
 		return tooSmall
 	case free.CPU < needs.CPU:

@@ -16,38 +16,25 @@ type Demand struct {
 	Pool   string        `json:"pool"`
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
-<<<<<<< HEAD
 
 	Priority  int  `json:"priority,omitempty"`
 	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-	Image  bool          `json:"image,omitempty"` // The node must be able to run images.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	Image     bool `json:"image,omitempty"`     // The node must be able to run images.
 }
 
 // DemandOf returns the demand of a job's tasks.
 func DemandOf(spec job.Spec) Demand {
-<<<<<<< HEAD
-	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Priority, spec.Delegation.Untrusted}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func DemandOf(spec job.Spec) Demand { return Demand{spec.Pool, spec.Region, spec.Needs()} }
-
-func (t *task) demand() Demand {
-	return Demand{t.part.Spec.Pool, t.part.Spec.Region, t.part.versionFor(t.index).needs}
-=======
-	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Image != ""}
+	return demandOf(&spec, &spec.Template, spec.Needs())
 }
 
 func (t *task) demand() Demand {
 	v := t.part.versionFor(t.index)
-	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, v.Image != ""}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	return demandOf(&t.part.Spec, v.Template, v.needs)
 }
 
-func (t *task) demand() Demand {
-	v := t.part.versionFor(t.index)
-	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, t.part.Spec.Priority, v.Delegation.Untrusted}
+// demandOf is for one version of a job.
+func demandOf(spec *job.Spec, t *job.Template, needs job.Resources) Demand {
+	return Demand{Pool: spec.Pool, Region: spec.Region, Needs: needs, Priority: spec.Priority, Untrusted: t.Delegation.Untrusted, Image: t.Image != ""}
 }
 
 // A queue is the tasks that wait for room or for a timer, in lines of those that ask the same.

@@ -13,7 +13,6 @@ type candidate struct {
 	free              job.Resources
 	perCPU, perMemory float64 // The share of the node that one unit is.
 	domain            domainID
-	runsImages        bool
 }
 
 // A domainID numbers a domain within one Board.
@@ -21,14 +20,7 @@ type domainID int
 
 func newCandidate(n *node) candidate {
 	all := n.fitness.Capacity
-	return candidate{
-		node: n, free: n.free(), perCPU: 1 / float64(all.CPU), perMemory: 1 / float64(all.Memory),
-		domain: n.domainID, runsImages: n.fitness.NoImages == "",
-	}
-}
-
-func (c *candidate) meets(d Demand) bool {
-	return covers(c.free, d.Needs) && (c.runsImages || !d.Image)
+	return candidate{node: n, free: n.free(), perCPU: 1 / float64(all.CPU), perMemory: 1 / float64(all.Memory), domain: n.domainID}
 }
 
 func (c *candidate) take(needs job.Resources, tasks int) {
@@ -55,26 +47,15 @@ func (r rank) beats(other rank) bool {
 // best picks the node that has the most to spare. The copies of a service, and the
 // tasks of a job that asks for it, first keep away from each other.
 func best(candidates []candidate, p *part, d Demand) (chosen *candidate) {
-<<<<<<< HEAD
 	needs := d.Needs
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-func best(candidates []candidate, p *part, needs job.Resources) (chosen *candidate) {
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	apart := len(p.onNode) > 0 && (p.Spec.Kind == job.Service || slices.Contains(p.Spec.Spread, job.OverDomains))
 	var top rank
 	for i := range candidates {
 		c := &candidates[i]
-<<<<<<< HEAD
 		if !covers(c.free, needs) || !c.node.admits(d) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if !covers(c.free, needs) {
-=======
-		if !c.meets(d) {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			continue
 		}
-		r := rank{spare: min(float64(c.free.CPU-d.Needs.CPU)*c.perCPU, float64(c.free.Memory-d.Needs.Memory)*c.perMemory)}
+		r := rank{spare: min(float64(c.free.CPU-needs.CPU)*c.perCPU, float64(c.free.Memory-needs.Memory)*c.perMemory)}
 		if apart && int(c.domain) < len(p.inDomain) {
 			r.inDomain = p.inDomain[c.domain]
 		}

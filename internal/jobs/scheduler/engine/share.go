@@ -42,6 +42,9 @@ type Room struct {
 	// TrustedOnly is set if some node is large enough, but runs only the jobs of admins.
 	TrustedOnly bool `json:"trusted_only,omitempty"`
 
+	// NoImages is set if some node is large enough, but cannot run the job's image. It names one, and says why.
+	NoImages string `json:"no_images,omitempty"`
+
 	// Unreported is set if some node that could serve the pool has not been heard from.
 	Unreported bool `json:"unreported,omitempty"`
 
@@ -134,13 +137,7 @@ func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
 // front of those that are left, and so on, until it has maxWants, so that tasks of many sizes need not leave one by one.
 func smallestOf(wants []Want) (smallest []Want) {
 	left := slices.SortedFunc(slices.Values(wants), func(a, b Want) int {
-<<<<<<< HEAD
-		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Untrusted)-oneIf(b.Untrusted),
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region),
-=======
-		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Image)-oneIf(b.Image),
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Untrusted)-oneIf(b.Untrusted), oneIf(a.Image)-oneIf(b.Image),
 			cmp.Compare(a.Needs.CPU, b.Needs.CPU), cmp.Compare(a.Needs.Memory, b.Needs.Memory))
 	})
 	for len(left) > 0 && len(smallest) < maxWants {
@@ -169,31 +166,8 @@ func (b *Board) Rooms(wants []Want) []Room {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
-<<<<<<< HEAD
 		if !closed {
 			rooms[i].Count = fill(room.openTo(w.Demand), w.Demand, w.Count)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		if closed {
-			continue
-		}
-		for j := range pools[w.Pool] {
-			free := &pools[w.Pool][j].free
-			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
-			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
-			rooms[i].Count += count
-=======
-		if closed {
-			continue
-		}
-		for j := range pools[w.Pool] {
-			if !pools[w.Pool][j].meets(w.Demand) {
-				continue
-			}
-			free := &pools[w.Pool][j].free
-			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
-			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
-			rooms[i].Count += count
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		}
 	}
 	return rooms
@@ -211,7 +185,10 @@ func (b *Board) measure(d Demand) (r Room) {
 		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.Pool || n.ownPool == cell.PoolBatch) {
 			r.Fits = r.Fits || covers(all, d.Needs) && n.admits(d)
 			r.Unreported = r.Unreported || n.fitness == job.Fitness{}
-			r.TrustedOnly = r.TrustedOnly || covers(all, d.Needs) && !n.admits(d)
+			r.TrustedOnly = r.TrustedOnly || covers(all, d.Needs) && n.refusal(d) == trustedOnly
+			if covers(all, d.Needs) && n.refusal(d) == noImages {
+				r.NoImages = n.name + ": " + n.fitness.NoImages
+			}
 			r.Largest = job.Resources{CPU: max(r.Largest.CPU, all.CPU), Memory: max(r.Largest.Memory, all.Memory)}
 		}
 	}

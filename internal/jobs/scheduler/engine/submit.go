@@ -66,20 +66,16 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 		// update, which is how its submitter's token is replaced.
 		spec.Delegation = p.Spec.Delegation
 	}
-<<<<<<< HEAD
-	_, repeated := p.firstAnswer(req)
-	return repeated || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	return p.repeats(req) || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
-=======
+	if _, repeated := p.firstAnswer(req); repeated {
+		return true
+	}
 	if p.Outcome == "" && (p.RolledBack != "" || p.FileCount != nil && !p.keepsCount(spec)) {
-		return p.repeats(req) // Whatever the file has, it ends those.
+		return false // Whatever the file has, it ends those.
 	}
 	if p.keepsCount(spec) {
 		spec.Count = p.Spec.Count
 	}
-	return p.repeats(req) || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	return sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
 
 // Outgrows reports whether a spec would update a running service to a version that the nodes which can run the present one
@@ -89,7 +85,7 @@ func (d *Shard) Outgrows(spec job.Spec) bool {
 	if p == nil || p.Outcome != "" || p.Spec.Kind != job.Service || spec.Kind != job.Service {
 		return false
 	}
-	return !covers(p.Spec.Needs(), spec.Needs()) || spec.Delegation.Untrusted && !p.Spec.Delegation.Untrusted
+	return !DemandOf(p.Spec).exceeds(DemandOf(spec))
 }
 
 // Authorize refuses a caller who wants to update, scale or stop a job, or to reuse its name, and who lacks some of the

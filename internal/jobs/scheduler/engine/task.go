@@ -218,14 +218,8 @@ func (t *task) finish(r job.Report) {
 		if b.now-l.since >= ranWell {
 			next.Streak = 0
 		}
-<<<<<<< HEAD
-		t.retryAt = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		t.notBefore = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
-=======
 		next.FailedStarts += oneIf(!isBatch)
-		t.notBefore = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		t.retryAt = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
 		if next.Streak, next.Failures = next.Streak+1, next.Failures+1; isBatch && next.Failures > t.part.Spec.Retries {
 			next.State, t.retryAt = failed, 0
 		}
