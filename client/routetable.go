@@ -106,7 +106,7 @@ func (t *routeTable) mergeSpan(s span) (changed bool) {
 		piece := s
 		piece.first, piece.last = t.spans[i].first, t.spans[i].last
 		if was := t.spans[i]; was.home == s.home && was.epoch < s.epoch {
-			t.routesOf(s.home).Forget(piece.first, piece.last) // It was adopted, so its ranges may be in earlier terms.
+			t.forget(s.home, piece.first, piece.last) // It was adopted, so its ranges may be in earlier terms.
 		}
 		t.spans[i] = piece
 		changed = true
