@@ -47,14 +47,19 @@ func (d *draft) checkPlaceable(table fleet.Table) error {
 			return err
 		}
 	}
-	if len(d.homes(table)) == 0 {
-		return adminapi.Errorf(adminapi.Refused, "no_cell", "no active cell with %d checkout nodes could hold table %s", table.Replicas, table.Name)
-	}
 	old, _ := d.Map.Table(table.Name)
+	waived := table.LagLimit == old.LagLimit && d.unwritable(old, d.homes(old)) // See waiveLagLimit.
+	switch homes := d.homes(table); {
+	case len(homes) == 0:
+		return errNoHome(table)
+	case d.unwritable(table, homes) && !waived:
+		return errUnwritable(table, "alter")
+	}
 	for _, s := range d.spans(ofTable(table.Name)) {
 		for _, c := range s.Copies() {
-			if table.Replicas > old.Replicas && d.Sizes[c.Cell] < table.Replicas {
-				return adminapi.Errorf(adminapi.Refused, "no_cell", "%s holds a part of table %s, and has fewer than %d checkout nodes", c.Cell, table.Name, table.Replicas)
+			if table.Replicas > old.Replicas && d.mostReplicas(c.Cell) < table.Replicas {
+				return adminapi.Errorf(adminapi.Refused, "no_cell", "%s holds a part of table %s, and has fewer than %d checkout nodes", c.Cell, table.Name, table.Replicas).
+					Advise(adviceOnReplicas, table.Replicas/2)
 			}
 		}
 	}
@@ -93,8 +98,8 @@ func (d *draft) replaceTable(next fleet.Table, what string) error {
 	next.Revision = (next.Revision + 1).In(d.Map.Era)
 	d.Map = d.Map.Merge(&fleet.Map{Tables: []fleet.Table{next}})
 	for _, s := range spans {
-		if next.LagLimit != old.LagLimit || !slices.Equal(next.Regions, old.Regions) {
-			s.AwaitsStandby = next.LagLimit > 0 && len(d.protectors(s)) > 0
+		if next.LagLimit != old.LagLimit {
+			s.AwaitsStandby = next.LagLimit > 0
 		}
 		d.revise(s)
 	}
@@ -102,10 +107,11 @@ func (d *draft) replaceTable(next fleet.Table, what string) error {
 	return nil
 }
 
+// progressOfAlteration waits for a home even while it is silent, since it may be serving under the old policy.
 func (d *draft) progressOfAlteration(name string) adminapi.Progress {
 	for _, s := range d.spans(ofTable(name)) {
-		if cellName := d.laggard(s); cellName != "" && d.silence(cellName) < liveFor {
-			return adminapi.Progress{WaitsFor: fmt.Sprintf("%s is altering its part of table %s", cellName, name)}
+		if cellName := d.laggard(s); cellName == s.Home.Cell || cellName != "" && d.silence(cellName) < liveFor {
+			return adminapi.Progress{WaitsFor: fmt.Sprintf("the change to table %s %s", name, d.waitsOn(cellName, "to alter its part"))}
 		}
 	}
 	return adminapi.Progress{}

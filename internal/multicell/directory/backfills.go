@@ -28,9 +28,10 @@ const leastWaitInSilences = 4
 
 // worthWaitingFor reports whether a backfill that has paused for a long time should still be kept, to go on later.
 //
-// The home needs its incoming copy for every write that waits, for its standby's renewals, and to reopen when it is cold.
-// So the copy is kept only while none of those can be served anyway. If another cell could take its place, it is kept for
-// as long as its work would take to repeat. That never costs more than twice the better choice.
+// The home keeps a backlog for its incoming copy, and may need it for every write that waits, for its standby's renewals,
+// and to reopen when it is cold. So the copy is kept only while the span has no working standby.
+// If another cell could take its place, it is kept for as long as its work would take to repeat.
+// That never costs more than twice the better choice.
 func (d *draft) worthWaitingFor(s fleet.Span, paused time.Duration) bool {
 	work := d.Notes[s.ID].Backfilled
 	home := d.account(s, s.Home.Cell)

@@ -260,16 +260,10 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 		})
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Backfill || c.backfilled(f.Table))
-<<<<<<< HEAD
-	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
+	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready, Audited: s.Revision}
 	if ready && !c.uncounted && !s.HasCandidate() {
 		member.CountedIn = s.Revision
 	}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
-=======
-	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready, Audited: s.Revision}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	if c.w.cell(s.Home.Cell).closed.hasLost(f) {
 		member.Ahead = []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: wallStart}}
 	}

@@ -20,8 +20,8 @@ type shardLoss struct {
 
 func lossOf(s fleet.PlacedShard) shardLoss { return shardLoss{s.Name(), s.Span.LossEpoch} }
 
-// forget serves MethodForget.
-func (d *Directory) forget(t *actor.Task, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
+// forgetUnlessShardsNeed asks the shards that would lose a copy, and then decides.
+func (d *Directory) forgetUnlessShardsNeed(t *actor.Task, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
 	states := map[shardLoss]adminapi.ShardState{}
 	actor.Each(t, shardsThatLoseACopy(d.Map(), req), func(t *actor.Task, s fleet.PlacedShard) {
 		ask := shardkeeper.RequestFor(s)

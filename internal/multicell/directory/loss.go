@@ -148,17 +148,9 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 			return a, obstacle.Advise("%s", strings.TrimSpace(obstacle.Advice+" Add --partial to fail over the other spans, and leave such ones behind."))
 		}
 	}
-<<<<<<< HEAD
-	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
+	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describePromoted(a.promoted, sightings)
 	a.noteGaps(func(s fleet.Span) bool { return showsGap(sightings[s.Standby.Cell], s) })
 	a.Streams = append(a.Streams, describeFallbacks(a.promoted)...)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
-	a.noteGaps(func(s fleet.Span) bool { return sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged })
-=======
-	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describePromoted(a.promoted, sightings)
-	a.noteGaps(func(s fleet.Span) bool { return sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged })
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }

@@ -163,14 +163,11 @@ func (d *draft) recordCuts(s fleet.Span) {
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
 		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
-<<<<<<< HEAD
-			if cut.Uncertain || r.NewHome.Backfill && cut.At == 0 {
-				s = withDoubtedCuts(s)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 			if r.Uncertain { // The new home was promoted without an audit.
 				cut = fleet.Cut{Uncertain: true}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+			}
+			if cut.Uncertain || r.NewHome.Backfill && cut.At == 0 {
+				s = withDoubtedCuts(s)
 			}
 			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
 			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan

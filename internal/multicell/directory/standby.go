@@ -190,38 +190,13 @@ func (d *draft) room(of fleet.Span, to string) bool {
 func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 	first := s.Standby == nil && s.Revision.Count() == revisionCreated
 	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Backfill: true, Added: d.nextRevision(s), Replaces: !first}
-<<<<<<< HEAD
+	s.Incoming.HomeRanges = d.cells[s.Home.Cell].spans[s.ID].Ranges
 	if !d.exposed(s) && !backfillingAgain(s) {
 		s.Incoming.Candidacy = fleet.Candidate
 	}
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-	s.Incoming.HomeRanges = d.cells[s.Home.Cell].spans[s.ID].Ranges
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	d.put(s, "backfilling")
 }
 
-<<<<<<< HEAD
-// hopeless reports whether an incoming copy should be given up. Until then the home keeps a backlog for it.
-func (d *draft) hopeless(s fleet.Span) bool {
-	st := d.standing(s, *s.Incoming)
-	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
-	unplaced := d.age(s) >= d.pace.Silence && !d.placed(s, s.Incoming.Cell) && d.live(s.Incoming.Cell)
-	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.unseen(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
-}
-
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// hopeless reports whether an incoming copy should be given up. Until then the
-// home needs it for every write that waits, and for its standby's renewals.
-func (d *draft) hopeless(s fleet.Span) bool {
-	st := d.standing(s, *s.Incoming)
-	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
-	unplaced := d.age(s) >= d.pace.Silence && !d.placed(s, s.Incoming.Cell) && d.live(s.Incoming.Cell)
-	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.unseen(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
-}
-
-=======
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
 	if d.exposed(s) || d.standing(s, *s.Incoming).Backfilled == 1 { // It may have overtaken the standby.

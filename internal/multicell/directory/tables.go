@@ -45,7 +45,7 @@ func (d *draft) ensureTable(table fleet.Table) error {
 		return nil
 	}
 	homes := d.onlyLive(d.homes(table))
-	unwritable := table.LagLimit > 0 && slices.ContainsFunc(homes, func(home string) bool { return len(d.protectorsOf(table, home)) == 0 })
+	unwritable := d.unwritable(table, homes)
 	switch {
 	case !d.informed() || len(d.Map.Cells) == 0 || d.now-d.grown < min(d.pace.Settle, 3*fleet.RenewEvery/2): // More may be on their way.
 		return errUninformed
@@ -54,24 +54,12 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	case (len(homes) == 0 || unwritable) && len(d.witnesses()) < len(d.Map.Members()):
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell may hold table %s yet, and one is still joining", table.Name)
 	case len(homes) == 0:
-<<<<<<< HEAD
-		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name).
-			Advise("Drained nodes do not count, nor do more than %d in one domain.", table.Replicas/2)
+		return errNoHome(table)
 	case unwritable:
-		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell may hold a standby of table %s, so its lag limit would refuse every write", table.Name).
-			Advise("Add a cell with %d checkout nodes in the table's regions, or run `cellstone table create %s` with more regions or no lag limit.", table.Replicas, table.Name)
-	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
-		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
-	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
-		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
-=======
-		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
+		return errUnwritable(table, "create")
 	case table.Name != jobsTable.Name && len(d.Map.Spans) >= maxSpansForNewTable:
 		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for more than its %d spans", len(d.Map.Spans)).
 			Advise("A shared table needs none if another shared table has the same policy; see `cellstone table list`.")
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	}
 	table.Incarnation = d.Map.NextIncarnation(table.Name)
 	if table.Shards > 0 {
@@ -83,6 +71,23 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	firstHome, _ := d.Map.Cell(homes[0])
 	d.Map = d.Map.Merge(&fleet.Map{Fleet: firstHome.CellID, Tables: []fleet.Table{table}})
 	return nil
+}
+
+// unwritable reports whether a table's lag limit would refuse every write in one of some homes, for want of a standby.
+func (d *draft) unwritable(table fleet.Table, homes []string) bool {
+	return table.LagLimit > 0 && slices.ContainsFunc(homes, func(home string) bool { return len(d.protectorsOf(table, home)) == 0 })
+}
+
+func errNoHome(table fleet.Table) error {
+	return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name).
+		Advise(adviceOnReplicas, table.Replicas/2)
+}
+
+const adviceOnReplicas = "Drained nodes do not count, nor do more than %d in one domain."
+
+func errUnwritable(table fleet.Table, command string) error {
+	return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell may hold a standby of table %s, so its lag limit would refuse every write", table.Name).
+		Advise("Add a cell with %d checkout nodes in the table's regions, or run `cellstone table %s %s` with more regions or no lag limit.", table.Replicas, command, table.Name)
 }
 
 // maxSpansForNewTable leaves room for what cannot be refused. A failover adds a retired copy to each span, and a backfill an

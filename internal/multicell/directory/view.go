@@ -31,12 +31,8 @@ type view struct {
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
 
 	reached map[fleet.StreamID]peak
-<<<<<<< HEAD
 	known   map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
 	written shardWrites
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 // A peak is the highest watermark that a stream has reported.
@@ -48,14 +44,7 @@ type peak struct {
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-<<<<<<< HEAD
-		reached: map[fleet.StreamID]peak{}, known: map[string]*fleet.Map{},
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		reached: map[fleet.StreamID]peak{},
-		cells:   map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
-=======
-		reached: map[fleet.StreamID]peak{}, written: shardWrites{},
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		reached: map[fleet.StreamID]peak{}, known: map[string]*fleet.Map{}, written: shardWrites{},
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
