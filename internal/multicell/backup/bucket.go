@@ -107,9 +107,13 @@ func (b *Bucket) saveManifest(ctx context.Context, text []byte) error {
 	return b.failure(b.put(ctx, manifestFile, text, minio.PutObjectOptions{ContentType: "application/json"}))
 }
 
+func (b *Bucket) remove(ctx context.Context, name string) error {
+	return b.failure(b.s3.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+}
+
 func (b *Bucket) clear(ctx context.Context) error {
-	if err := b.s3.RemoveObject(ctx, b.name, b.prefix+manifestFile, minio.RemoveObjectOptions{}); err != nil {
-		return b.failure(err)
+	if err := b.remove(ctx, manifestFile); err != nil {
+		return err
 	}
 	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + rowsFolder + "/", Recursive: true}) {
 		err := object.Err

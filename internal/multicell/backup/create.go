@@ -57,26 +57,14 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 	for first := layout; ; { // Each round needs a new table or another move.
 		c.parts = layout.Parts
 		if err = c.take(ctx); err == nil {
-			m.Cut, m.Tables = c.at, layout.Tables
-			r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
-			m.Files, err = r.readAll(ctx)
+			r := reader{
+				cut: c, storedTables: len(storedTables(layout.Tables)),
+				pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts)),
+			}
+			m.Files, err = r.readAll(ctx, store)
 		}
-<<<<<<< HEAD
 		if !errors.Is(err, errNewTable) && !hasCode(err, CodeCutLost) {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		m.Cut, m.Tables = c.at, layout.Tables
-		r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
-		m.Files, err = r.readAll(ctx)
-		if !errors.Is(err, errNewTable) {
-=======
-		r := reader{
-			cut: c, storedTables: len(storedTables(layout.Tables)),
-			pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts)),
-		}
-		m.Files, err = r.readAll(ctx, store)
-		if !errors.Is(err, errNewTable) {
 			m.Cut, m.Tables = c.at, c.tables
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 			return m, err
 		}
 		later, failure := call(ctx, f, MethodLayout, nil)
@@ -92,8 +80,10 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 		default:
 			return nil, err
 		}
-		if err := emptyRows(dir, len(layout.Parts)); err != nil {
-			return nil, err
+		for i := range layout.Parts {
+			if err := store.remove(ctx, fileName(i)); err != nil {
+				return nil, err
+			}
 		}
 		layout = later
 	}

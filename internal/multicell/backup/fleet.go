@@ -27,24 +27,12 @@ type Fleet = adminapi.Caller
 
 // The methods of the admin protocol that are for this package.
 var (
-<<<<<<< HEAD
-	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
-	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
-	MethodBeginRestore = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
-	MethodClaim        = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
-	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
-	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
-	MethodBeginRestore = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
-	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
-=======
 	MethodLayout         = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
 	MethodStep           = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
-	MethodBeginRestore   = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodBeginRestore   = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodClaim          = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
 	MethodEndRestore     = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 	MethodAbandonRestore = adminapi.Declare[Named, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 	// These two only tell the event log. The second is called once the backup is whole.
 	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedAdmin).Internal().Begins("backup create")

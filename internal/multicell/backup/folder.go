@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -26,6 +28,9 @@ type Store interface {
 
 	// saveManifest makes the backup whole, and durable.
 	saveManifest(context.Context, []byte) error
+
+	// remove deletes a file, if it exists.
+	remove(ctx context.Context, name string) error
 
 	// clear deletes all that was written since the claim.
 	clear(context.Context) error
@@ -52,7 +57,28 @@ func (d Folder) claim(context.Context) error {
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
 		return errInUse(d)
 	}
+	if err := syncName(string(d)); err != nil {
+		return err
+	}
 	return os.Mkdir(d.path(rowsFolder), 0o700)
+}
+
+// syncName makes the path to a folder durable. If a folder above cannot be synced, as when it may be entered but not
+// listed, the whole file system is.
+func syncName(dir string) error {
+	path, err := filepath.Abs(dir)
+	for err == nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		err = syncPath(path)
+	}
+	if err == nil {
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(folder.Fd()))), folder.Close())
 }
 
 func errInUse(s Store) error {
@@ -100,7 +126,7 @@ func (d Folder) saveManifest(_ context.Context, text []byte) error {
 	if err := errors.Join(syncPath(draft), syncPath(filepath.Dir(draft))); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, d.path(manifestFile)), syncPath(string(d)), syncPath(d.path("..")))
+	return errors.Join(os.Rename(draft, d.path(manifestFile)), syncPath(string(d)))
 }
 
 func syncPath(path string) error {
@@ -110,6 +136,8 @@ func syncPath(path string) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+func (d Folder) remove(_ context.Context, name string) error { return os.RemoveAll(d.path(name)) }
 
 func (d Folder) clear(context.Context) error {
 	return errors.Join(os.RemoveAll(d.path(manifestFile)), os.RemoveAll(d.path(rowsFolder)))

@@ -34,8 +34,8 @@ const (
 // A loading is one file, and where its rows have been stored.
 type loading struct {
 	File
-	homes []Part     // Each begins at the first row that went there.
-	fence eval.Fence // Of the range that it is filling.
+	homes  []Part                // Each begins at the first row that went there.
+	fences map[string]eval.Fence // Of the range that it is filling in each stored table.
 
 	// samples has one row, without its value, from each log entry that has stored some. A range has lost either all the
 	// rows of an entry or none.
@@ -109,7 +109,7 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 	}
 	err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
 		f := files[i]
-		*f = loading{File: f.File, samples: map[string][]eval.Keyed{}}
+		*f = loading{File: f.File, fences: map[string]eval.Fence{}, samples: map[string][]eval.Keyed{}}
 		return f.read(ctx, r.store, func(b block) error {
 			for table, rows := range r.destinations.sort(f.Table, b.rows) {
 				if err := r.load(ctx, f, table, rows, pacer); err != nil {
@@ -132,23 +132,11 @@ func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eva
 		var encoded []byte
 		for _, row := range rows {
 			encoded = eval.AppendBackedUp(encoded, row)
-			if row.Position > f.fence.Last {
+			if row.Position > f.fences[table].Last {
 				break // It only asks for a fence.
 			}
 		}
-<<<<<<< HEAD
-		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, Fence: f.fence}, encoded)
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
-		if err == nil {
-			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
-		}
-=======
-		p, reply, err := r.stepAt(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
-		if err == nil {
-			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
-		}
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+		p, reply, err := r.stepAt(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, Fence: f.fences[table]}, encoded)
 		if err != nil {
 			return err
 		}
@@ -156,7 +144,7 @@ func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eva
 			if err := r.checkUnderWay(ctx); err != nil {
 				return err
 			}
-			f.fence = reply.Fence
+			f.fences[table] = reply.Fence
 			continue
 		}
 		if err := sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded)); err != nil {
@@ -227,10 +215,12 @@ func (r *Restore) awaitStandbys(ctx context.Context, files []*loading) error {
 	}
 	var parts []Part
 	for _, f := range files {
-		if i := indexOf(r.layout.Tables, f.Table); i < 0 || !r.layout.Tables[i].NoStandby {
-			parts = append(parts, f.homes...)
-		}
+		parts = append(parts, f.homes...)
 	}
+	parts = slices.DeleteFunc(parts, func(p Part) bool {
+		i := indexOf(r.layout.Tables, p.Table)
+		return i >= 0 && r.layout.Tables[i].NoStandby
+	})
 	slow := time.AfterFunc(mentionStandbysAfter, func() {
 		r.options.Notice("The keys are loaded, and the restore is waiting for the standbys to have them.")
 	})

@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -54,98 +52,9 @@ type envelope struct {
 	Content json.RawMessage `json:"content"`
 }
 
-<<<<<<< HEAD
-// makeFolder claims a folder. Of two backups that try at once, one fails.
-func makeFolder(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
-		return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", dir).Advise("Give each backup a folder of its own.")
-	}
-	if err := syncName(dir); err != nil {
-		return err
-	}
-	return os.Mkdir(filepath.Join(dir, rowsFolder), 0o700)
-}
-
-// syncName makes the path to a folder durable. If a folder above cannot be synced, as when it may be entered but not
-// listed, the whole file system is.
-func syncName(dir string) error {
-	path, err := filepath.Abs(dir)
-	for err == nil && path != filepath.Dir(path) {
-		path = filepath.Dir(path)
-		err = syncPath(path)
-	}
-	if err == nil {
-		return nil
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(folder.Fd()))), folder.Close())
-}
-
-// emptyRows removes the files of a cut that was lost, and keeps the claim to the folder.
-func emptyRows(dir string, files int) error {
-	for i := range files {
-		if err := os.RemoveAll(filepath.Join(dir, fileName(i))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (m *Manifest) save(dir string) error {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-// makeFolder claims a folder. Of two backups that try at once, one fails.
-func makeFolder(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
-		return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", dir).Advise("Give each backup a folder of its own.")
-	}
-	return os.Mkdir(filepath.Join(dir, rowsFolder), 0o700)
-}
-
-func (m *Manifest) save(dir string) error {
-=======
 func (m *Manifest) save(ctx context.Context, store Store) error {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 	content, _ := json.MarshalIndent(m, "", "  ") // It is plain data.
-<<<<<<< HEAD
-	path := filepath.Join(dir, manifestFile)
-	draft := filepath.Join(dir, rowsFolder, manifestFile)
-	if err := os.WriteFile(draft, fmt.Appendf(nil, "{\"format\": %d, \"sha256\": \"%x\", \"content\": %s}\n", format, sha256.Sum256(content), content), 0o600); err != nil {
-		return err
-	}
-	if err := errors.Join(syncPath(draft), syncPath(filepath.Dir(draft))); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(draft, path), syncPath(dir))
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	path := filepath.Join(dir, manifestFile)
-	draft := filepath.Join(dir, rowsFolder, manifestFile)
-	if err := os.WriteFile(draft, fmt.Appendf(nil, "{\"format\": %d, \"sha256\": \"%x\", \"content\": %s}\n", format, sha256.Sum256(content), content), 0o600); err != nil {
-		return err
-	}
-	if err := errors.Join(syncPath(draft), syncPath(filepath.Dir(draft))); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(draft, path), syncPath(dir), syncPath(filepath.Join(dir, "..")))
-=======
 	return store.saveManifest(ctx, fmt.Appendf(nil, "{\"format\": %d, \"sha256\": \"%x\", \"content\": %s}\n", m.format(), sha256.Sum256(content), content))
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 }
 
 func readManifest(ctx context.Context, store Store) ([]byte, error) {

@@ -26,15 +26,9 @@ type Restore struct {
 	options Options
 	claim   Claim
 
-<<<<<<< HEAD
-	mentionLoneKeys sync.Once
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	mentionFailedStandby sync.Once
-=======
 	destinations destinations // Set once the tables exist.
 
-	mentionFailedStandby sync.Once
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	mentionLoneKeys sync.Once
 
 	mu      sync.Mutex
 	layout  Layout
@@ -50,7 +44,7 @@ func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err
 	if r.layout, err = call(ctx, f, MethodLayout, nil); err != nil {
 		return nil, err
 	}
-	r.claim = Claim{Backup: r.Manifest.ID, LastRestored: r.layout.LastRestored}
+	r.claim = Claim{Backup: r.name(), LastRestored: r.layout.LastRestored}
 	switch r.layout.Restoring {
 	case "":
 		err = r.checkEmpty(ctx)
@@ -79,8 +73,8 @@ var ErrOvertaken = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another res
 	Advise("Run the command again, to check the fleet as it is now.")
 
 // ErrEnded stops a run that has been overtaken after it began. It may have made tables and stored keys.
-var ErrEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has finished this restore, so this one has stopped").
-	Advise("Nothing more is needed.")
+var ErrEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has finished this restore, or it was abandoned, so this one has stopped").
+	Advise("Nothing more is needed, unless `cellstone events` shows that it was abandoned.")
 
 func (r *Restore) checkEmpty(ctx context.Context) error {
 	concerned := map[string][]string{}
@@ -184,42 +178,14 @@ func change(ctx context.Context, f Fleet, method string, request any) (refused b
 
 // Run claims the fleet, makes the tables, and fills them. If it fails, it can be planned and run again.
 func (r *Restore) Run(ctx context.Context) error {
-<<<<<<< HEAD
 	// From here on, the fleet knows that the keys in the backup's tables are this backup's.
 	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, r.claim)
 	if refused {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	for i, spec := range r.Creates {
-		refused, err := change(ctx, r.fleet, "create-table", spec)
-		if i == 0 && refused {
-			return err
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInterrupted, err)
-		}
-	}
-	// From here on, the fleet knows that the keys in those tables are this backup's.
-	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, Named{r.Manifest.ID})
-	if len(r.Creates) == 0 && refused {
-=======
-	for i, spec := range r.Creates {
-		method, request := creation(spec)
-		refused, err := change(ctx, r.fleet, method, request)
-		if i == 0 && refused {
-			return err
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInterrupted, err)
-		}
-	}
-	// From here on, the fleet knows that the keys in those tables are this backup's.
-	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, Named{r.name()})
-	if len(r.Creates) == 0 && refused {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 		return err
 	}
 	for i := 0; i < len(r.Creates) && err == nil; i++ {
-		_, err = change(ctx, r.fleet, "create-table", r.Creates[i])
+		method, request := creation(r.Creates[i])
+		_, err = change(ctx, r.fleet, method, request)
 	}
 	if err == nil {
 		err = r.eachInventory(ctx, Inventories.Close)
@@ -227,18 +193,12 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err == nil {
 		err = r.loadAll(ctx)
 	}
-<<<<<<< HEAD
-	if errors.Is(err, ErrEnded) {
-		return ErrEnded
-	} else if err != nil {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	if err != nil {
-=======
 	if err == nil {
 		err = r.eachInventory(ctx, Inventories.Repair)
 	}
-	if err != nil {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	if errors.Is(err, ErrEnded) {
+		return ErrEnded
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	if _, err := call(ctx, r.fleet, MethodEndRestore, Named{r.name()}); err != nil {
