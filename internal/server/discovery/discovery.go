@@ -35,7 +35,11 @@ const (
 
 // Config says how a server finds tasks.
 type Config struct {
+	// Lookup takes a name in lower case. It finds no task and no error if some service has a name below that one.
 	Lookup func(context.Context, adminapi.LookupRequest) (adminapi.Lookup, error)
+
+	// Host is the name or the IP address at which the node is reached. It stands in the zone's NS record.
+	Host string
 
 	// Distance is 0 for the node's own cell, 1 for another in its region, and 2 for the rest.
 	Distance func(cell string) uint16
@@ -53,16 +57,21 @@ func (h *handler) ServeDNS(w dns.ResponseWriter, query *dns.Msg) {
 	ctx, cancel := context.WithTimeout(h.ctx, answerTimeout)
 	defer cancel()
 	reply := new(dns.Msg).SetReply(query)
-	reply.Rcode = dns.RcodeFormatError
-	if len(query.Question) == 1 {
+	options := query.IsEdns0()
+	switch {
+	case len(query.Question) != 1:
+		reply.Rcode = dns.RcodeFormatError
+	case options != nil && options.Version() != 0:
+		reply.Rcode = dns.RcodeBadVers
+	default:
 		reply.Rcode = h.answer(ctx, query.Question[0], reply)
 	}
 	reply.Authoritative = reply.Rcode == dns.RcodeSuccess || reply.Rcode == dns.RcodeNameError
 	if reply.Authoritative && len(reply.Answer) == 0 { // Without this, a resolver may remember the absence for an hour.
-		reply.Ns = []dns.RR{&dns.SOA{Hdr: header(zone, dns.TypeSOA), Ns: zone, Mbox: zone, Minttl: ttlSeconds}}
+		reply.Ns = []dns.RR{h.soa()}
 	}
 	size := dns.MinMsgSize
-	if options := query.IsEdns0(); options != nil {
+	if options != nil {
 		size = min(int(options.UDPSize()), largestDatagram)
 		reply.SetEdns0(largestDatagram, false)
 	}
@@ -79,6 +88,13 @@ func (h *handler) answer(ctx context.Context, q dns.Question, reply *dns.Msg) (r
 	if q.Qclass != dns.ClassINET || !dns.IsSubDomain(zone, name) {
 		return dns.RcodeRefused
 	}
+	switch name {
+	case zone:
+		reply.Answer, reply.Extra = h.apex(q)
+		return dns.RcodeSuccess
+	case jobSuffix[1:], addrSuffix[1:]:
+		return dns.RcodeSuccess
+	}
 	if encoded, ok := strings.CutSuffix(name, addrSuffix); ok {
 		bytes, err := hex.DecodeString(encoded)
 		ip, valid := netip.AddrFromSlice(bytes)
@@ -89,7 +105,10 @@ func (h *handler) answer(ctx context.Context, q dns.Question, reply *dns.Msg) (r
 		return dns.RcodeSuccess
 	}
 	service, ok := strings.CutSuffix(name, jobSuffix)
-	if !ok || strings.HasPrefix(service, "_tcp.") {
+	if !ok {
+		return dns.RcodeNameError
+	}
+	if strings.HasPrefix(service, "_tcp.") {
 		return dns.RcodeSuccess // A resolver would take an error to mean that no name below this one exists.
 	}
 	req := adminapi.LookupRequest{Name: service}
@@ -109,6 +128,32 @@ func (h *handler) answer(ctx context.Context, q dns.Question, reply *dns.Msg) (r
 		reply.Answer = addresses(q, resolve(ctx, tasks))
 	}
 	return dns.RcodeSuccess
+}
+
+func (h *handler) soa() dns.RR {
+	server, _ := nameOf(h.cfg.Host)
+	return &dns.SOA{Hdr: header(zone, dns.TypeSOA), Ns: server, Mbox: zone, Minttl: ttlSeconds}
+}
+
+// apex returns the zone's own records, which a resolver asks for if the zone is delegated to this node.
+func (h *handler) apex(q dns.Question) (answers, extra []dns.RR) {
+	switch server, glue := nameOf(h.cfg.Host); q.Qtype {
+	case dns.TypeSOA:
+		return []dns.RR{h.soa()}, nil
+	case dns.TypeNS:
+		return []dns.RR{&dns.NS{Hdr: header(zone, dns.TypeNS), Ns: server}}, glue
+	}
+	return nil, nil
+}
+
+// nameOf returns the name that stands for a host in a record, and its address if that name is in this zone.
+func nameOf(host string) (name string, glue []dns.RR) {
+	ip, err := netip.ParseAddr(host)
+	if err != nil {
+		return dns.Fqdn(host), nil
+	}
+	name = hex.EncodeToString(ip.AsSlice()) + addrSuffix
+	return name, []dns.RR{address(name, ip)}
 }
 
 // A task is where a healthy one listens.
@@ -136,11 +181,8 @@ func header(name string, kind uint16) dns.RR_Header {
 
 func services(q dns.Question, tasks []task) (answers, extra []dns.RR) {
 	for _, t := range tasks {
-		target := dns.Fqdn(t.host)
-		if ip, err := netip.ParseAddr(t.host); err == nil {
-			target = hex.EncodeToString(ip.AsSlice()) + addrSuffix
-			extra = append(extra, address(target, ip))
-		}
+		target, glue := nameOf(t.host)
+		extra = append(extra, glue...)
 		answers = append(answers, &dns.SRV{Hdr: header(q.Name, dns.TypeSRV), Priority: t.distance, Weight: 1, Port: t.port, Target: target})
 	}
 	return answers, dns.Dedup(extra, nil)

@@ -39,7 +39,7 @@ func TestEachNameGetsItsAnswer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go sockets.Serve(t.Context(), Config{Lookup: someServices, Distance: func(cell string) uint16 { return uint16(cell[0] - '0') }})
+	go sockets.Serve(t.Context(), Config{Lookup: someServices, Host: "192.0.2.9", Distance: func(cell string) uint16 { return uint16(cell[0] - '0') }})
 	ask := func(network, name string, kind uint16) *dns.Msg {
 		reply, _, err := (&dns.Client{Net: network, Timeout: time.Minute}).Exchange(new(dns.Msg).SetQuestion(name, kind), sockets.Addr())
 		if err != nil {
@@ -57,6 +57,12 @@ func TestEachNameGetsItsAnswer(t *testing.T) {
 		"A sick.job.@":                 "NOERROR",
 		"A _tcp.web.job.@":             "NOERROR",
 		"A c00002.addr.@":              "NXDOMAIN",
+		"NS @":                         "NOERROR; c0000209.addr.@",
+		"SOA @":                        "NOERROR; c0000209.addr.@ @ 0 0 0 0 1",
+		"A @":                          "NOERROR",
+		"A job.@":                      "NOERROR",
+		"A addr.@":                     "NOERROR",
+		"A web.@":                      "NXDOMAIN",
 		"A other.job.@":                "NXDOMAIN",
 		"A silent.job.@":               "SERVFAIL",
 		"A example.com.":               "REFUSED",
@@ -69,6 +75,15 @@ func TestEachNameGetsItsAnswer(t *testing.T) {
 		}
 		if got = strings.ReplaceAll(got, zone, "@"); got != want {
 			t.Errorf("%s: got %q, want %q", question, got, want)
+		}
+	}
+	for version, want := range []int{dns.RcodeSuccess, dns.RcodeBadVers} {
+		query := new(dns.Msg).SetQuestion("web"+jobSuffix, dns.TypeA).SetEdns0(largestDatagram, false)
+		options := query.IsEdns0()
+		options.SetVersion(uint8(version))
+		options.Option = append(options.Option, &dns.EDNS0_PADDING{Padding: make([]byte, 2*dns.MinMsgSize)})
+		if reply, _, err := (&dns.Client{Timeout: time.Minute}).Exchange(query, sockets.Addr()); err != nil || reply.Rcode != want {
+			t.Errorf("a padded question of EDNS version %d got %v (%v)", version, reply, err)
 		}
 	}
 	if short, whole := ask("udp", "large"+jobSuffix, dns.TypeSRV), ask("tcp", "large"+jobSuffix, dns.TypeSRV); !short.Truncated || len(whole.Answer) != 500 {

@@ -46,7 +46,7 @@ func (s *Sockets) Serve(ctx context.Context, cfg Config) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, s.Close)
 	h := &handler{ctx: ctx, cfg: cfg, cache: newCache(ctx, cfg.Lookup)}
-	servers.Go((&dns.Server{PacketConn: s.udp, Handler: h}).ActivateAndServe)
+	servers.Go((&dns.Server{PacketConn: s.udp, UDPSize: largestDatagram, Handler: h}).ActivateAndServe)
 	servers.Go((&dns.Server{Listener: s.tcp, Handler: h}).ActivateAndServe)
 	return servers.Wait()
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"net"
 
 	"github.com/cellstone/cellstone/internal/server/discovery"
 )
@@ -13,7 +14,8 @@ func (d *listeners) serveDNS(ctx context.Context) {
 		return
 	}
 	d.cfg.Logger.Info("answering DNS", "addr", d.dns.Addr())
-	err := d.dns.Serve(ctx, discovery.Config{Lookup: d.operator.Lookup, Distance: d.distanceTo})
+	host, _, _ := net.SplitHostPort(d.cfg.Advertise)
+	err := d.dns.Serve(ctx, discovery.Config{Lookup: d.operator.Lookup, Host: host, Distance: d.distanceTo})
 	if ctx.Err() == nil {
 		d.cfg.Logger.Error("DNS is no longer answered", "error", err)
 	}
