@@ -43,6 +43,7 @@ type Arrivals struct {
 	mu        sync.Mutex // It is held during a read.
 	longQueue int        // So many unread bytes show that flow control may be holding the client back.
 	offset    int64      // How many bytes have been read since dating began.
+	readFrom  int64      // The offset at which the last of those reads began, or -1.
 	samples   []queueSample
 	sentAfter time.Time     // The date of the last read.
 	overslept time.Duration // How long bytes have waited for a read that was under way, since the last command.
@@ -61,7 +62,7 @@ type queueSample struct {
 
 // NewArrivals returns the reader of a socket that may turn out to be a Redis client's.
 func NewArrivals(socket net.Conn) *Arrivals {
-	return &Arrivals{socket: socket, longQueue: minLongQueue}
+	return &Arrivals{socket: socket, longQueue: minLongQueue, readFrom: -1}
 }
 
 func (a *Arrivals) startDating(pauses *pauseWatch) {
@@ -99,7 +100,7 @@ func (a *Arrivals) Read(b []byte) (int, error) {
 		a.samples = a.samples[1:]
 	}
 	a.sentAfter = a.samples[0].at
-	a.offset += int64(n)
+	a.readFrom, a.offset = a.offset, a.offset+int64(n)
 	a.atCommandEnd = false
 	return n, err
 }
@@ -167,6 +168,20 @@ func (a *Arrivals) lastDate() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.sentAfter
+}
+
+// mark returns the end of all the bytes that have arrived, read or not.
+func (a *Arrivals) mark() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.offset + int64(queuedBytes(a.socket))
+}
+
+// isBefore reports whether the last read had any bytes from before a mark.
+func (a *Arrivals) isBefore(mark int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.readFrom < mark
 }
 
 // endCommand is called when a command has been read. It returns the earliest time at which that may have been sent,

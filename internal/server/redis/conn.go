@@ -56,6 +56,8 @@ type conn struct {
 	deadline     *deadline
 	deadlineFrom time.Time
 
+	cartInDoubt *doubt // Of the last cart command whose outcome is unknown.
+
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 

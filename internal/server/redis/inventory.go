@@ -21,10 +21,7 @@ type inventoryCall func(ctx context.Context, inv *client.Inventory, args []strin
 // through an item's stock, so a pipeline of them must run in order.
 func inventoryCommand(minArgs, maxArgs int, needs need, call inventoryCall) command {
 	return command{min: minArgs, max: maxArgs, needs: needs, notInMulti: true, act: func(c *conn, args []string) {
-		reply, err := resp.Null, error(errWaitedTooLong)
-		if due := c.commandDeadline(new(plan)); !time.Now().After(due.lastStart) {
-			reply, err = call(due.ctx, c.login.client.Inventory(c.login.table.Name()), args)
-		}
+		reply, err := c.runOnInventory(call, args)
 		switch {
 		case errors.Is(err, client.ErrSoldOut):
 			reason := reasonOf(err)
@@ -39,6 +36,28 @@ func inventoryCommand(minArgs, maxArgs int, needs need, call inventoryCall) comm
 		}
 		c.reply(reply)
 	}}
+}
+
+// A doubt is a command that may yet take effect. Those that had arrived behind it are refused, as they are in a lane,
+// because it could land after them.
+type doubt struct {
+	err  error
+	mark int64 // See Arrivals.mark.
+}
+
+func (c *conn) runOnInventory(call inventoryCall, args []string) (resp.Reply, error) {
+	due := c.commandDeadline(new(plan))
+	if d := c.cartInDoubt; d != nil && c.arrivals.isBefore(d.mark) {
+		return resp.Null, as(client.ErrRefused, d.err)
+	}
+	if time.Now().After(due.lastStart) {
+		return resp.Null, errWaitedTooLong
+	}
+	reply, err := call(due.ctx, c.login.client.Inventory(c.login.table.Name()), args)
+	if errors.Is(err, client.ErrUnknown) {
+		c.cartInDoubt = &doubt{err, c.arrivals.mark()}
+	}
+	return reply, err
 }
 
 func badRequest(format string, args ...any) error {
