@@ -14,12 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/platform/poller"
 )
 
-// planeOn returns a plane whose disk has one file of the log and one of the store, and suffers some faults.
+// planeOn returns a plane whose disk has one file of the log and two of the store, and suffers some faults.
 func planeOn(t *testing.T, fail func(error), faults errorfs.InjectorFunc) *plane {
 	disk := vfs.NewMem()
-	for _, path := range []string{"/data/log/1.log", "/data/store/1.sst"} {
+	for _, path := range []string{"/data/log/1.log", "/data/store/1.sst", "/data/store/retries/1"} {
 		disk.MkdirAll(disk.PathDir(path), 0o700)
 		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -29,7 +30,7 @@ func planeOn(t *testing.T, fail func(error), faults errorfs.InjectorFunc) *plane
 		file.Close()
 	}
 	cfg := Config{DataDir: "/data", Logger: slog.New(slog.DiscardHandler)}.withDefaults()
-	return newPlane(t.Context(), fail, cfg, errorfs.Wrap(disk, faults), nil)
+	return newPlane(t.Context(), fail, cfg, errorfs.Wrap(disk, faults), nil, new(poller.Poller))
 }
 
 func (p *plane) readByteOf(path string) error {
@@ -64,6 +65,7 @@ func TestOnlyALastingFailureOfOneFileIsSetAside(t *testing.T) {
 		want  string
 	}{
 		"a bad sector of the store":    {"store/1.sst", badSector, time.Hour, "log store.damaged unreadable.json"},
+		"a bad sector of a retry file": {"store/retries/1", badSector, time.Hour, "log store.damaged unreadable.json"},
 		"a bad sector of the log":      {"log/1.log", badSector, time.Hour, "log store"},
 		"a fault that passes":          {"store/1.sst", badSector, 2 * time.Second, "log store"},
 		"a disk that fails every read": {"store/1.sst", isRead, time.Hour, "log store"},
@@ -85,6 +87,27 @@ func TestOnlyALastingFailureOfOneFileIsSetAside(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReadThatFailedOnceDoesNotHideALaterBadSector(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		failing := "/data/store/1.sst"
+		p := planeOn(t, nil, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Path == failing {
+				return syscall.EIO
+			}
+			return nil
+		})
+		p.readByteOf(failing)
+		failing = "/data/store/retries/1"
+		if err := p.setAsideIfDamaged(p.readByteOf(failing)); err != nil {
+			t.Fatal(err)
+		}
+		stores := p.loadUnreadable().Stores
+		if len(stores) != 1 || stores[0].Path != "/data/store.damaged/retries/1" || stores[0].folder() != "store.damaged" {
+			t.Errorf("the stores that were set aside are %+v", stores)
+		}
+	})
 }
 
 func TestAReadIsTimedUntilItReturns(t *testing.T) {

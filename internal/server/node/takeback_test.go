@@ -59,9 +59,12 @@ func (n unluckyNode) hold(index uint64, ranges ...cell.RangeID) {
 	n.must(n.store.Flush())
 }
 
+// The file that cannot be read is in a subfolder, as retry files are.
+const faultyFile = "/faulty/file"
+
 // failToRead sets the store aside for a file that is missing until the fault passes.
 func (n unluckyNode) failToRead() {
-	n.restartAfter(func() error { return n.setStoreAside(&failedRead{Path: "faulty"}) })
+	n.restartAfter(func() error { return n.setStoreAside(&failedRead{Path: "/data/store" + faultyFile}) })
 }
 
 func (n unluckyNode) passFault(folder string, wanted ...keyspace.TableID) {
@@ -69,7 +72,8 @@ func (n unluckyNode) passFault(folder string, wanted ...keyspace.TableID) {
 	for _, table := range wanted {
 		u.Wanted = append(u.Wanted, keyspace.Whole(table))
 	}
-	file, err := n.fs.Create("/data/"+folder+"/faulty", vfs.WriteCategoryUnspecified)
+	n.must(n.fs.MkdirAll(n.fs.PathDir("/data/"+folder+faultyFile), 0o700))
+	file, err := n.fs.Create("/data/"+folder+faultyFile, vfs.WriteCategoryUnspecified)
 	n.must(err)
 	n.restartAfter(func() error { return errors.Join(file.Close(), n.saveUnreadable(u)) })
 }
