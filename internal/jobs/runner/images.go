@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // Images returns the node's cache of images.
@@ -19,6 +20,9 @@ func (r *Runner) Images() *image.Store { return r.site.images }
 
 // PinImage returns an image's reference with its digest.
 func (r *Runner) PinImage(ctx context.Context, source image.Source) (string, error) {
+	if !r.site.Unfinished { // A container does not always get its image's files. See journal/6100.
+		return "", adminapi.ErrUnfinished("a job with an image")
+	}
 	return image.Pin(ctx, source, r.site.openSource)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/transfer"
 	"github.com/cellstone/cellstone/internal/transfer/rowfile"
 )
@@ -64,6 +65,8 @@ func (r *transferRun) command(cmd *cobra.Command, run func(context.Context, tran
 	return r.app.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		format := cmp.Or(rowfile.Format(r.format), rowfile.FormatOf(args[0]))
 		switch {
+		case !r.app.unfinished: // An import can store other data than its file has, and an export can lack rows. See journal/6100.
+			return adminapi.ErrUnfinished(cmd.Name())
 		case format != rowfile.JSONLines && format != rowfile.CSV:
 			return badUsage("--format is jsonl or csv, and not %q", format)
 		case r.rate < 1:
