@@ -186,7 +186,7 @@ func (d *Server) KnowsCells() bool {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.heard != nil || d.cfg.Map() != nil
+	return d.heard.Map != nil || d.cfg.Map() != nil
 }
 
 // Resolve returns a cell's ID, if it is known, and the addresses of some of its nodes.

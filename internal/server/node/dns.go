@@ -15,7 +15,7 @@ func (d *listeners) serveDNS(ctx context.Context) {
 	}
 	d.cfg.Logger.Info("answering DNS", "addr", d.dns.Addr())
 	host, _, _ := net.SplitHostPort(d.cfg.Advertise)
-	err := d.dns.Serve(ctx, discovery.Config{Lookup: d.operator.Lookup, Host: host, Distance: d.distanceTo})
+	err := d.dns.Serve(ctx, discovery.Config{Lookup: d.operator.LookupForDNS, Host: host, Distance: d.distanceTo})
 	if ctx.Err() == nil {
 		d.cfg.Logger.Error("DNS is no longer answered", "error", err)
 	}

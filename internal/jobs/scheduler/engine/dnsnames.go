@@ -1,0 +1,27 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+)
+
+// Kin are the jobs that DNS relates to one name, since it ignores case and takes each dot for a level.
+type Kin struct {
+	Spellings []string `json:"spellings,omitempty"` // The jobs whose names are that one but for case.
+	HasBelow  bool     `json:"has_below,omitempty"` // Some job's name ends with a dot and that one.
+}
+
+// KinOf takes a name in lower case.
+func (b *Board) KinOf(name string) (kin Kin) {
+	for other := range b.parts {
+		switch above, ok := strings.CutSuffix(strings.ToLower(other), name); {
+		case !ok || len(b.partsOf(other)) == 0:
+		case above == "":
+			kin.Spellings = append(kin.Spellings, other)
+		case strings.HasSuffix(above, "."):
+			kin.HasBelow = true
+		}
+	}
+	slices.Sort(kin.Spellings)
+	return kin
+}
