@@ -35,6 +35,7 @@ type frozen struct {
 	export       *store.Export
 	size         uint64
 	since, until time.Duration
+	offered      bool
 	users        int // Transfers and background work.
 }
 
@@ -56,13 +57,25 @@ func (s *Sender) Freeze(export *store.Export) {
 
 // Forget gives up what is frozen of a replica that has turned out to be wrong.
 func (s *Sender) Forget(id cell.RangeID) {
+	s.forgetIf(func(f *frozen) bool { return f.export.State.Range.ID == id })
+}
+
+// makeRoom leaves a copy to its other sources while the disk is short of space, because an export keeps the store from
+// freeing any. The node that has offered the copy goes on, since the others may be full too.
+func (s *Sender) makeRoom() {
+	if s.store.ShortOfSpace() {
+		s.forgetIf(func(f *frozen) bool { return !f.offered })
+	}
+}
+
+func (s *Sender) forgetIf(chosen func(*frozen) bool) {
 	for _, f := range s.frozen {
-		if f.export.State.Range.ID == id {
+		if chosen(f) {
 			f.until = 0
 		}
 	}
 	for _, t := range s.transfers {
-		if t.of != nil && t.Range == id {
+		if t.of != nil && !t.failed && chosen(t.of) {
 			s.fail(t)
 		}
 	}
@@ -83,6 +96,7 @@ func (s *Sender) offerFrozen(t *outgoing) bool {
 		s.fail(t)
 		return true
 	}
+	f.offered = true
 	s.send(t, &Message{
 		Step: Offer, State: &f.export.State, Size: f.size, Needed: t.Needed,
 		Piece: s.divide(f.size), Repair: t.Repair, LogStart: t.LogStart,
@@ -97,7 +111,8 @@ func (s *Sender) divide(size uint64) store.Piece {
 
 // isWorthDividing reports whether a transfer should give way to a copy in pieces.
 func (s *Sender) isWorthDividing(t *outgoing, size uint64) bool {
-	return t.OldestOffer != 0 && !t.Needed && size >= 2*s.PieceSize && store.Piece{Of: MaxPieces}.Valid(t.export.State.Range.Bounds)
+	return t.OldestOffer != 0 && !t.Needed && size >= 2*s.PieceSize && !s.store.ShortOfSpace() &&
+		store.Piece{Of: MaxPieces}.Valid(t.export.State.Range.Bounds)
 }
 
 // sameEntry reports whether two states are of one range at one entry. Restored disks may go through the same terms

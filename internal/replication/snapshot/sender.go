@@ -132,6 +132,7 @@ func (s *Sender) end(t *outgoing) {
 // Work moves every transfer along. It returns the sooner of wake and the time
 // at which it has more to do.
 func (s *Sender) Work(wake time.Duration) time.Duration {
+	s.makeRoom()
 	now, active, large := s.node.Now(), 0, 0
 	for _, t := range slices.Clone(s.transfers) {
 		switch {

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"testing"
+	"time"
 )
 
 // A node stops wanting snapshots when its disk is low on space, and it is the staged files that use that space up. If it
@@ -67,5 +68,32 @@ func TestASnapshotThatRunsOutOfSpaceIsDeletedAndNotTakenAgainAtOnce(t *testing.T
 	w.runUntil(w.idle)
 	if !w.copied(2) {
 		t.Errorf("with enough space, the steps were %v", w.sent)
+	}
+}
+
+func TestAFullFollowerLeavesACopyInPiecesToTheOthers(t *testing.T) {
+	w := newTrio(t, chunkSize)
+	defer w.close()
+	w.run(func() bool { return w.senders[3].RepairBytes > 0 })
+	w.stores[3].store.SetShortOfSpace(true)
+	w.stores[1].store.SetShortOfSpace(true)
+	fullAt := w.now
+	w.run(func() bool { return len(w.senders[3].frozen) == 0 })
+	if w.now-fullAt > time.Second {
+		t.Errorf("the follower kept its export for another %v", w.now-fullAt)
+	}
+	w.run(func() bool { return len(w.installed) > 0 && len(w.events) == 0 })
+	if sent := w.senders[1].RepairBytes; !w.copied(1) || sent > largeSize*11/10 {
+		t.Errorf("the leader sent %d bytes, and did not finish the copy that it had offered", sent)
+	}
+}
+
+func TestAFullLeaderSendsALargeReplicaWhole(t *testing.T) {
+	w := newTrio(t, chunkSize)
+	defer w.close()
+	w.stores[1].store.SetShortOfSpace(true)
+	w.run(func() bool { return len(w.installed) > 0 && len(w.events) == 0 })
+	if !w.copied(1) || w.count(Fetch) > 0 {
+		t.Errorf("%d pieces were fetched", w.count(Fetch))
 	}
 }

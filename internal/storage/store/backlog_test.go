@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,16 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
+
+// sumWithin returns what a consistency check of a part of a replica would compare.
+func (r rig) sumWithin(state State, part keyspace.Bounds) uint64 {
+	export, err := r.Export(state.Range.ID)
+	r.must(err)
+	export.Narrow(part)
+	_, err = export.Next(math.MaxInt)
+	r.must(errors.Join(err, export.Close()))
+	return export.Contents()
+}
 
 func TestASplitCopiesALargeBacklogInSeveralBatches(t *testing.T) {
 	r := open(t, vfs.NewMem())
@@ -45,6 +57,22 @@ func TestASplitCopiesALargeBacklogInSeveralBatches(t *testing.T) {
 	}
 	if r.contents(2) != before {
 		t.Error("the replica now differs from one that has not begun to split")
+	}
+
+	export := r.ExportSettled(state)
+	left, right := state.Range.Bounds.SplitAt(100)
+	if r.sumWithin(state, left)+r.sumWithin(state, right) != before {
+		t.Error("its halves differ from those of such a replica")
+	}
+	var sum uint64
+	for n := range MinPieces {
+		piece := export.Piece(Piece{Number: n, Of: MinPieces})
+		_, err := piece.Next(math.MaxInt)
+		r.must(err)
+		sum += piece.Contents()
+	}
+	if r.must(export.Close()); sum != before {
+		t.Error("its pieces differ from those of such a replica")
 	}
 
 	r.must(r.Apply([]Update{split}))

@@ -8,6 +8,9 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
+	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
 )
 
 func corrupt(err error) error {
@@ -18,7 +21,7 @@ func corrupt(err error) error {
 }
 
 func classify(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, tablefilter.ErrDamaged) || errors.Is(err, retryfile.ErrDamaged) {
 		return corrupt(err)
 	}
 	return err

@@ -19,6 +19,13 @@ const maxWarmUp = 3 * time.Second
 // right answers meanwhile, but more slowly.
 func (s *Store) WarmingUp() bool { return s.warmingUp.Load() }
 
+func openFilters(db *pebble.DB, o Options) (*tablefilter.Set, error) {
+	return tablefilter.New(tablefilter.Config{
+		DB: db, FS: o.FS, Dir: o.Dir, Memory: o.filterMemory(), Priority: filterPriority,
+		Failed: func(err error) { o.Failed(classify(err)) },
+	})
+}
+
 // filterPriority implements tablefilter.Config.Priority. Undated IDs come first, because the event loop itself looks
 // for those, while rows are read ahead. No other section is asked about.
 func filterPriority(smallest, largest []byte) int {

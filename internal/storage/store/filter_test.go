@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -74,8 +75,14 @@ func TestAFollowerKeepsAFilterForWhenItLeads(t *testing.T) {
 
 // replaceFilters gives a store whose memtable is empty filters with so much memory, which read through fs.
 func (r rig) replaceFilters(memory int64, fs vfs.FS) {
+	r.replaceFiltersReporting(memory, fs, func(error) {})
+}
+
+func (r rig) replaceFiltersReporting(memory int64, fs vfs.FS, failed func(error)) {
+	o := options(fs)
+	o.CacheSize, o.Failed = 5*memory, failed
 	var err error
-	r.filters, err = tablefilter.New(tablefilter.Config{DB: r.db, FS: fs, Dir: "store", Memory: memory, Priority: filterPriority})
+	r.filters, err = openFilters(r.db, o)
 	r.must(err)
 }
 
@@ -227,6 +234,43 @@ func TestADamagedFilterHidesNoKey(t *testing.T) {
 	r.expectCheapNewKeys(1)
 }
 
+// Nothing else may ever read a filter, and every error of a disk must reach the node.
+func TestAFilterThatCannotBeReadIsReported(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	defer r.close()
+	r.addOrders(r.created(1), 0, 1000)
+	r.must(r.Flush())
+	var broken bool
+	failing := errorfs.Wrap(r.options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken && op.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	for want, fs := range map[error]vfs.FS{syscall.EIO: failing, ErrCorrupt: zeroingFS{r.options.FS, &broken}} {
+		for _, located := range []bool{false, true} {
+			var reported error
+			r.replaceFiltersReporting(0, fs, func(err error) { reported = err })
+			if broken = false; located {
+				r.expectCheapNewKeys(1)
+			}
+			broken = true
+			if r.lookUp(1, 1000, 1); !errors.Is(reported, want) {
+				t.Errorf("the node was told %v, and not %v", reported, want)
+			}
+		}
+	}
+}
+
+func TestASectionWithNoFilterLacksNothing(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	defer r.close()
+	r.apply(r.created(1), filling("a", 0))
+	if r.filters.Lacks(dataKey(nil, sectionExpiries, 1, 0, []byte("\xff")), true) {
+		t.Error("the filters hide a key")
+	}
+}
+
 func TestAPrefetchReadsTheFiltersThatAreOnTheDisk(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
@@ -329,7 +373,7 @@ func TestASearchReadsOnlyTheTableThatHasItsKey(t *testing.T) {
 		r.must(r.Flush())
 	}
 	r.must(r.LoadFilters(t.Context()))
-	blocks := func() int64 { return r.db.Metrics().BlockCache.Hits + r.db.Metrics().BlockCache.Misses }
+	blocks := func() int64 { return r.metrics().BlockCache.Hits + r.metrics().BlockCache.Misses }
 	before := blocks()
 	for n := range tables * each {
 		if _, found, err := r.Row(1, 0, orderKey(n)); !found {

@@ -95,16 +95,8 @@ func TestAPrefetchLeavesItsIteratorForMaintenanceToClose(t *testing.T) {
 		r.must(r.Flush())
 		r.must(r.Compact(t.Context(), state.Range.Bounds))
 	}
-<<<<<<< HEAD
-	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("absent")}}))))
-	if r.metrics().Table.ZombieCount == 0 {
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("absent")}}))))
-	if r.db.Metrics().Table.ZombieCount == 0 {
-=======
 	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Key: []byte("\xff")}}))))
-	if r.db.Metrics().Table.ZombieCount == 0 {
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
+	if r.metrics().Table.ZombieCount == 0 {
 		t.Error("the prefetch released the replaced files, so its connection waited for that")
 	}
 	r.must(r.Tend(t.Context()))

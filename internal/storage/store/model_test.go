@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -88,11 +87,17 @@ func (m *model) write(t *rapid.T) { m.apply(m.entry(t, m.anyRange(t))) }
 func (m *model) entry(t *rapid.T, state *State) Update {
 	bounds := state.Range.Bounds
 	m.clock++
-	e := eval.Effects{Meta: state.Meta, ClearSlot: seldom(t, "clear"), Trim: seldom(t, "trim"), Ship: !seldom(t, "keep")}
+	e := eval.Effects{Meta: state.Meta, ClearSlot: seldom(t, "clear"), ClearOwnIDSlot: seldom(t, "clear lasting"), Trim: seldom(t, "trim"), Ship: !seldom(t, "keep")}
 	window, backlog := &e.Meta.Window, m.backlog[state.Range.ID]
 	if e.Meta.Clock = m.clock; e.ClearSlot {
 		window.Slot = (window.Slot + 1) % eval.Slots
 		maps.DeleteFunc(m.records, func(n recordName, slot int) bool { return slot == window.Slot && bounds.Contains(1, n.position) })
+	}
+	if window.Extended = true; e.ClearOwnIDSlot {
+		window.OwnIDSlot = (window.OwnIDSlot + 1) % eval.Slots
+		maps.DeleteFunc(m.records, func(n recordName, slot int) bool {
+			return slot == window.SlotFor(true) && bounds.Contains(1, n.position)
+		})
 	}
 	if e.Meta.Span.Role.Mode = eval.Home; e.Trim {
 		e.Meta.Span.Backlog.Floor = m.clock - 2
@@ -115,6 +120,7 @@ func (m *model) change(t *rapid.T, e *eval.Effects, p keyspace.Position) {
 	if delete(m.rows, p); !c.Deleted {
 		c.Row.Value = fmt.Appendf(nil, "%*d", rapid.SampledFrom([]int{1, 31, 32, 500}).Draw(t, "size"), m.clock)
 		c.Row.Expires = rapid.SampledFrom([]kv.Timestamp{0, 0, 7}).Draw(t, "expires")
+		c.Row.Carried = seldom(t, "carried")
 		m.rows[p] = c.Row
 	}
 	e.Changes = append(e.Changes, c)
@@ -127,17 +133,18 @@ func (m *model) remember(t *rapid.T, e *eval.Effects, name recordName) {
 	} else {
 		name.id.Session = rapid.SampledFrom([]uint64{0, 1, 1 << 40, math.MaxUint64, name.id.Seq * 0x9e3779b97f4a7c15}).Draw(t, "session")
 	}
+	lasting := !name.id.Dated() && rapid.Bool().Draw(t, "lasting")
 	reusable := slices.IndexFunc(m.issued, func(old recordName) bool {
 		slot, kept := m.records[old]
-		return kept && slot == window.Slot && old.position == name.position && !old.id.Dated()
+		return kept && slot == window.SlotFor(lasting) && old.position == name.position && !old.id.Dated()
 	})
 	if reusable >= 0 && seldom(t, "reuse") { // A standby can get two records for an ID, and must keep the later.
 		name = m.issued[reusable]
 		m.reused[name]++
 	}
-	window.Newest[window.Slot], m.records[name] = max(window.Newest[window.Slot], name.id.Born), window.Slot
+	window.Newest[window.Slot], m.records[name] = max(window.Newest[window.Slot], name.id.Born), window.SlotFor(lasting)
 	m.issued = append(m.issued, name)
-	retry := eval.Retry{Position: name.position, ID: name.id, Record: m.record(name)}
+	retry := eval.Retry{Position: name.position, ID: name.id, Record: m.record(name), Lasting: lasting}
 	if e.Retries = append(e.Retries, retry); seldom(t, "twice") {
 		e.Retries = append(e.Retries, retry)
 	}
@@ -282,7 +289,7 @@ func (m *model) seed(t *rapid.T) {
 	got, want := map[recordName]bool{}, map[recordName]bool{}
 	for _, r := range all.Retries {
 		name := recordName{r.Position, r.ID}
-		got[name] = slices.Equal(r.Record, m.record(name))
+		got[name] = slices.Equal(r.Record, m.record(name)) && r.Lasting == (m.records[name] >= eval.Slots)
 	}
 	for name := range m.records {
 		if bounds.Contains(1, name.position) {
@@ -296,16 +303,11 @@ func (m *model) seed(t *rapid.T) {
 
 // checkPieces checks that the sums of a range's two pieces, each from any node, make that of the whole.
 func (m *model) checkPieces(t *rapid.T) {
-	id, sum := m.anyRange(t).Range.ID, uint64(0)
+	state, sum := *m.anyRange(t), uint64(0)
+	id := state.Range.ID
 	left, right := keyspace.Whole(1).SplitAt(rapid.SampledFrom(places[1:]).Draw(t, "at"))
 	for _, piece := range []keyspace.Bounds{left, right} {
-		n := m.nodes[anyNode(t)]
-		export, err := n.Export(id)
-		n.must(err)
-		export.Narrow(piece)
-		_, err = export.Next(math.MaxInt)
-		n.must(errors.Join(err, export.Close()))
-		sum += export.Contents()
+		sum += m.nodes[anyNode(t)].sumWithin(state, piece)
 	}
 	if sum != m.nodes[0].contents(id) {
 		t.Fatalf("the pieces of range %d do not add up to it", id)

@@ -47,14 +47,18 @@ func (g *garbage) limit() float64 {
 	return maxGarbage
 }
 
-// SetShortOfSpace says whether blob files should be rewritten for less gain than usual.
+// SetShortOfSpace says whether blob files and retry files should be rewritten sooner, and for less gain, than usual.
 func (s *Store) SetShortOfSpace(short bool) { s.garbage.short.Store(short) }
+
+// ShortOfSpace returns what SetShortOfSpace was last told.
+func (s *Store) ShortOfSpace() bool { return s.garbage.short.Load() }
 
 // HasErasedReplicas reports whether the next Reclaim would free the space of a whole replica.
 func (s *Store) HasErasedReplicas() bool { return s.garbage.erased.Load() }
 
 // Reclaim frees the space of all that has been deleted or replaced. It may take minutes, and Pebble goes on rewriting blob
-// files afterwards. It begins with a flush, so it does nothing unless that fits in room bytes.
+// files afterwards, as Tend goes on to delete retry files.
+// It begins with a flush, so it does nothing unless that fits in room bytes.
 func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	if s.unflushed() >= room {
 		return nil

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,11 +22,12 @@ var allPacks = extent{[]byte{byte(sectionPacks)}, []byte{byte(sectionPacks + eva
 
 const (
 	// Tend collects once in so many calls. A collection reads the key of every pack, of which a busy node has millions.
-	collectEvery = 60
+	collectEvery          = 60
+	collectEveryWhenShort = 5
 
 	// A file is sparse if less than one part in sparseShare is in use. Ranges clear their slots at different times, so
 	// every file is sparse for a while. One that stays so for maxSparse collections has the last records of a range that
-	// has gone idle, and those are moved into Pebble.
+	// has gone idle, and those are moved into Pebble. A node that is short of space does not wait for that.
 	sparseShare = 2
 	maxSparse   = 10
 
@@ -48,14 +51,7 @@ func (s *Store) loadPack(key, value []byte) (_, records []byte, err error) {
 		return key, value, err
 	}
 	records, err = s.retryFiles.Read(ref)
-	return key[:packKeySize], records, classifyRetryFile(err)
-}
-
-func classifyRetryFile(err error) error {
-	if errors.Is(err, retryfile.ErrDamaged) {
-		return corrupt(err)
-	}
-	return err
+	return key[:packKeySize], records, classify(err)
 }
 
 // CollectRetryFiles deletes the retry files that hold no record any longer. Tend calls it. Calls must not overlap with
@@ -72,18 +68,18 @@ func (s *Store) CollectRetryFiles(ctx context.Context) error {
 	s.yield(RetryFilesCounted)
 
 	var unused []retryfile.Number
-	sparse, overdue := map[retryfile.Number]int{}, false
+	sparse := map[retryfile.Number]int{}
 	for n, size := range sizes {
 		if used[n] == 0 {
 			unused = append(unused, n)
 		} else if used[n] < size/sparseShare {
 			sparse[n] = s.sparse[n] + 1
-			overdue = overdue || sparse[n] > s.maxSparse
 		}
 	}
 	s.sparse = sparse
-	for rest := allPacks; overdue && rest.start != nil; {
-		if rest.start, err = s.emptySparseFiles(rest); err != nil || ctx.Err() != nil {
+	overdue := s.overdueFiles(used)
+	for rest := allPacks; len(overdue) > 0 && rest.start != nil; {
+		if rest.start, err = s.emptyFiles(overdue, rest); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 	}
@@ -94,6 +90,18 @@ func (s *Store) CollectRetryFiles(ctx context.Context) error {
 		}
 	}
 	return s.retryFiles.Retire(unused...)
+}
+
+// overdueFiles chooses the sparse files to empty, as far as the disk has room for a copy of what is in use.
+func (s *Store) overdueFiles(used map[retryfile.Number]int64) map[retryfile.Number]bool {
+	overdue, moved := map[retryfile.Number]bool{}, int64(0)
+	for _, n := range slices.Sorted(maps.Keys(s.sparse)) {
+		if (s.sparse[n] > s.maxSparse || s.ShortOfSpace()) && s.guard.hasRoom(s.unflushed()+uint64(moved+used[n])) {
+			overdue[n] = true
+			moved += used[n]
+		}
+	}
+	return overdue
 }
 
 // usedBytes returns how much of each file the keys name, and checks that the files reach that far.
@@ -112,9 +120,9 @@ func usedBytes(ctx context.Context, r pebble.Reader, sizes map[retryfile.Number]
 	return used, errors.Join(walked, err, ctx.Err())
 }
 
-// emptySparseFiles moves the packs of files that have long been sparse into Pebble, among the first keys of an extent. It
+// emptyFiles moves the packs of some files into Pebble, among the first keys of an extent. It
 // returns the key at which to go on, or nil at the end.
-func (s *Store) emptySparseFiles(e extent) (next []byte, err error) {
+func (s *Store) emptyFiles(files map[retryfile.Number]bool, e extent) (next []byte, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	batch := s.db.NewBatch()
@@ -124,7 +132,7 @@ func (s *Store) emptySparseFiles(e extent) (next []byte, err error) {
 		ref, inFile, _ := refIn(key)
 		if seen++; seen > packsPerBatch || batch.Len() > 1<<20 {
 			next = bytes.Clone(key)
-		} else if inFile && s.sparse[ref.File] > s.maxSparse {
+		} else if inFile && files[ref.File] {
 			var plain, records []byte
 			plain, records, err = s.loadPack(key, nil)
 			batch.Delete(key, nil)
@@ -140,7 +148,11 @@ func (s *Store) emptySparseFiles(e extent) (next []byte, err error) {
 
 // tendRetryFiles collects if that may find something, and deletes the files that an export has now let go.
 func (s *Store) tendRetryFiles(ctx context.Context) error {
-	if s.tended%collectEvery == 1 && (s.packsDeleted.Load() || len(s.sparse) > 0) {
+	every := collectEvery
+	if s.ShortOfSpace() {
+		every = collectEveryWhenShort
+	}
+	if s.tended%every == 1 && (s.packsDeleted.Load() || len(s.sparse) > 0) {
 		return s.CollectRetryFiles(ctx)
 	}
 	return s.retryFiles.Retire()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -84,6 +85,56 @@ func TestARangeThatGoesIdleDoesNotKeepTheRetryFilesOfOthers(t *testing.T) {
 		t.Errorf("the files %v are left, or the idle range has changed", left)
 	}
 	r.expect(1, "axa", "axa", "axa", "axa", "axa", "axa")
+}
+
+func TestANodeThatIsShortOfSpaceFreesItsRetryFilesWithinSeconds(t *testing.T) {
+	r := openInBulk(t, vfs.NewMem())
+	defer r.close()
+	r.maxSparse = maxSparse
+	idle, busy := r.created(1), r.created(2)
+	r.must(r.Apply([]Update{quick(idle, filling("a", edges...))}))
+	r.spillEntry(busy, filling(noise(1, 1000), edges...)) // This file will be sparse,
+	r.spillEntry(busy, filling(noise(2, 1000), edges...)) // and this one unused.
+	r.must(r.Tend(t.Context()))
+	want := r.contents(1)
+	r.must(r.Apply([]Update{quick(busy, eval.Effects{ClearSlot: true})}))
+	r.SetShortOfSpace(true)
+	r.must(r.Reclaim(t.Context(), math.MaxInt64))
+	for range 10 {
+		r.must(r.Tend(t.Context()))
+	}
+	if left, _ := r.options.FS.List("store/retries"); len(left) > 0 || r.contents(1) != want {
+		t.Errorf("the files %v are left, or the idle range has changed", left)
+	}
+}
+
+// To make a folder, a node would wait for space. A store from an earlier release has none for retry files.
+func TestAFullDiskGetsNoFolderForRetryFiles(t *testing.T) {
+	disk := &smallDisk{FS: vfs.NewMem()}
+	disk.capacity.Store(1 << 30)
+	o := options(disk)
+	o.BulkSize, o.CompactionFloor, o.Sleep = 1, 1<<30, time.Sleep
+	r := openWith(t, o)
+	defer r.close()
+	r.spillEntry(r.created(1), filling("a", edges...))
+	r.expect(1, "axa", "axa", "axa", "axa", "axa", "axa")
+	if _, err := disk.Stat("store/retries"); err == nil {
+		t.Error("the folder was made")
+	}
+}
+
+func TestAnExportOfASettledReplicaKeepsItsRetryFiles(t *testing.T) {
+	r := openInBulk(t, vfs.NewMem())
+	defer r.close()
+	state := r.created(1)
+	r.spillEntry(state, filling("a", edges...))
+	want, export := r.contents(1), r.ExportSettled(*state)
+	defer export.Close()
+	r.spillEntry(state, eval.Effects{ClearSlot: true})
+	r.expectRetryFiles(1)
+	if _, err := export.Next(math.MaxInt); err != nil || export.Contents() != want {
+		t.Errorf("the export lost the records that expired after it began: %v", err)
+	}
 }
 
 func TestARangesSizeCountsItsShareOfTheRetryFiles(t *testing.T) {
@@ -163,7 +214,7 @@ func TestPowerLossAtAnyStepOfLargeSpillsLeavesWholeEntries(t *testing.T) {
 	r.must(r.Flush())
 	want := map[uint64]uint64{state.Index: r.contents(1)}
 	armed.Store(true)
-	for i, value := range []string{"a", "b", "c", "d", "e", "f"} { // The last four runs of undated IDs are merged.
+	for i, value := range []string{"a", "b", "c", "d", "e", "f"} {
 		e := filling(value, edges...)
 		e.Retries = append(e.Retries, undatedRecord(i))
 		e.ClearSlot = value == "c"
@@ -188,7 +239,7 @@ func TestPowerLossAtAnyStepOfLargeSpillsLeavesWholeEntries(t *testing.T) {
 		_, err = r.Dump(keyspace.Whole(1), nil, math.MaxInt, &dumped)
 		undated := slices.DeleteFunc(dumped.Retries, func(r eval.Retry) bool { return r.ID.Dated() })
 		if r.must(err); r.countUndated(0, 6) != len(undated) {
-			t.Errorf("crash %d left records that the index does not find", i)
+			t.Errorf("crash %d left records that a lookup does not find", i)
 		}
 		r.close()
 	}

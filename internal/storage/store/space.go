@@ -105,8 +105,12 @@ func (g *spaceGuard) attach(options *pebble.Options) {
 	options.AddEventListener(pebble.EventListener{CompactionEnd: func(pebble.CompactionInfo) { g.written.Store(0) }})
 }
 
-// hasRoom reports whether the disk has room for so many bytes. A disk that cannot tell has room for anything.
+// hasRoom reports whether the disk has room for so many bytes. A disk that cannot tell, or that has no guard, has
+// room for anything.
 func (g *spaceGuard) hasRoom(size uint64) bool {
+	if g == nil {
+		return true
+	}
 	usage, err := g.fs.GetDiskUsage(g.dir)
 	return err != nil || usage.AvailBytes >= g.floor+size
 }

@@ -106,7 +106,7 @@ func (s *Store) writeFrozen(all []frozen) error {
 	for _, f := range all {
 		size += f.size
 	}
-	if size >= s.bulkSize {
+	if size >= s.bulkSize && s.guard.hasRoom(uint64(size)) {
 		s.filing = s.retryFiles.NewWriter()
 		err := s.writeBatch(all, s.batch, func(*pebble.Batch) error { return s.filing.Finish() })
 		if s.filing = nil; !IsNoSpace(err) {

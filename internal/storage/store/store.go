@@ -56,8 +56,8 @@ type Options struct {
 	ReadOnly     bool
 	Logger       *slog.Logger
 
-	// Failed is called, on any goroutine, when a flush, a compaction or a rewrite fails or
-	// finds corruption. The node must stop: Pebble would only try again.
+	// Failed is called, on any goroutine, when a flush, a compaction, a rewrite or a read of a filter
+	// fails or finds corruption. The node must stop: Pebble would only try again.
 	Failed func(error)
 
 	// Sleep pauses the calling goroutine. If it is nil, a flush does not wait for a memtable that it could reuse.
@@ -180,7 +180,7 @@ func Open(o Options) (*Store, error) {
 		return nil, classifyOpen(err)
 	}
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
-	s.filters, err = tablefilter.New(tablefilter.Config{DB: s.db, FS: o.FS, Dir: o.Dir, Memory: o.filterMemory(), Priority: filterPriority})
+	s.filters, err = openFilters(s.db, o)
 	if err == nil {
 		s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"))
 	}

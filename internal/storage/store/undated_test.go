@@ -1,7 +1,7 @@
 package store
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -46,57 +46,88 @@ func (r rig) countUndated(first, count int) (found int) {
 	return found
 }
 
-func TestUndatedIDsTakeFewKeysAndNewOnesFewReads(t *testing.T) {
-	const spills, each = 22, 500
+// turnTo has an entry fill a slot, among eval.AllSlots.
+func turnTo(slot int, e eval.Effects) eval.Effects {
+	e.Meta.Window.Slot, e.Meta.Window.OwnIDSlot = slot%eval.Slots, slot%eval.Slots
+	for i := range e.Retries {
+		e.Retries[i].Lasting = slot >= eval.Slots
+	}
+	return e
+}
+
+func TestANewUndatedIDTakesFewReadsWithAnyMemory(t *testing.T) {
+	const spills, each, asked = 3 * eval.AllSlots, 500, 1000
 	var reads atomic.Int64
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "store/retries/") {
+	disk := vfs.NewMem()
+	counting := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
 			reads.Add(1)
 		}
 		return nil
 	}))
-	r := openInBulk(t, fs)
-	defer func() { r.close() }()
+	r := openInBulk(t, disk)
+	defer r.close()
 	state := r.created(1)
 	for i := range spills {
-		r.spillEntry(state, undatedRecords(i*each, each))
-		r.must(r.Tend(t.Context()))
-	}
-	if keys, runs := strings.Count(r.dump(), "\n"), len(r.ids.Runs()); keys > spills*each/20 || runs > 6 {
-		t.Errorf("%d records take %d keys, and their index has %d runs", spills*each, keys, runs)
-	}
-	for _, c := range []struct{ bitsPerID, mostReads int64 }{{32, 15}, {16, 100}, {3, 2100}, {0, 5000}} {
-		r.must(r.Flush())
-		r.close()
-		r = openInBulk(t, fs)
-		if found := r.countUndated(0, each); found != each {
-			t.Errorf("before any filter is built, %d of %d records are found", found, each)
+		r.spillEntry(state, turnTo(i%eval.AllSlots, undatedRecords(i*each, each)))
+		if r.countUndated(i*each, each) != each {
+			t.Errorf("slot %d hides records that are in the memtable", i%eval.AllSlots)
 		}
+		r.must(r.Flush())
+	}
+	r.must(r.Compact(t.Context(), state.Range.Bounds))
+	for _, c := range []struct{ bitsPerID, mostReads int64 }{{32, 0}, {8, asked * eval.AllSlots * 2 / 3}, {0, asked * eval.AllSlots}} {
 		memory := spills * each * c.bitsPerID / 8
-		r.must(errors.Join(r.ids.FitFilters(t.Context(), 1<<30), r.ids.FitFilters(t.Context(), memory)))
+		r.replaceFilters(memory, counting)
+		r.must(r.LoadFilters(t.Context()))
 		reads.Store(0)
-		if r.countUndated(1<<20, 1000) > 0 || reads.Load() > c.mostReads || r.ids.Memory() > memory+1024 {
-			t.Errorf("with %d bytes of %d, 1,000 new IDs took %d reads, or were found", r.ids.Memory(), memory, reads.Load())
+		r.vainSearches.Store(0)
+		if r.countUndated(1<<20, asked) > 0 || reads.Load() > c.mostReads || r.vainSearches.Load() > asked/8 || r.filters.Memory() > memory {
+			t.Errorf("with %d bytes of %d, new IDs took %d reads and %d searches, or were found", r.filters.Memory(), memory, reads.Load(), r.vainSearches.Load())
 		}
 		if found := r.countUndated(0, spills*each); found != spills*each {
 			t.Errorf("with %d bits for each, %d of %d records are found", c.bitsPerID, found, spills*each)
 		}
 	}
-	r.apply(state, eval.Effects{})
 	fresh := undatedRecord(1 << 20)
 	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Position: fresh.Position, ID: fresh.ID}}))))
 	if reads.Store(0); r.countUndated(1<<20, 1) > 0 || reads.Load() > 0 {
 		t.Errorf("a new ID that had been read ahead took %d reads, or was found", reads.Load())
 	}
-	r.spillEntry(state, eval.Effects{ClearSlot: true})
-	r.expectRetryFiles(0)
-	if r.countUndated(0, each) > 0 || len(r.ids.Runs()) > 0 {
-		t.Error("records or runs have outlived their slot")
+}
+
+func TestEachSlotHasTablesOfItsOwnAndIsClearedAlone(t *testing.T) {
+	const each = 100
+	r := openInBulk(t, vfs.NewMem())
+	defer r.close()
+	state := r.created(1)
+	for slot := range eval.AllSlots {
+		e := turnTo(slot, undatedRecords(slot*each, each))
+		e.Ship, e.Meta.Clock = true, kv.Timestamp(1+slot)
+		r.spillEntry(state, e)
+	}
+	r.must(r.Flush())
+	levels, err := r.db.SSTables()
+	r.must(err)
+	for _, table := range slices.Concat(levels...) {
+		first, last := section(table.Smallest.UserKey[0]), section(table.Largest.UserKey[0])
+		if first != last && (first.holdsRetries() || last.holdsRetries()) {
+			t.Errorf("a table reaches from section %x to %x", first, last)
+		}
+	}
+	for slot := range eval.AllSlots {
+		r.spillEntry(state, turnTo(slot, eval.Effects{ClearSlot: slot < eval.Slots, ClearOwnIDSlot: slot >= eval.Slots}))
+		if found, want := r.countUndated(0, eval.AllSlots*each), (eval.AllSlots-slot-1)*each; found != want {
+			t.Errorf("once slot %d is cleared, %d records are left, and not %d", slot, found, want)
+		}
+	}
+	if entries := strings.Count(r.dump(), fmt.Sprintf("\n%02x", sectionBacklog)); entries != eval.AllSlots {
+		t.Errorf("the backlog is left with %d entries", entries)
 	}
 }
 
 func TestALaterRecordReplacesOneThatASnapshotBrought(t *testing.T) {
-	const count = 3000 // Far more keys than a spill steps through.
+	const count = 3000
 	from, to := openInBulk(t, vfs.NewMem()), openInBulk(t, vfs.NewMem())
 	defer from.close()
 	defer to.close()
@@ -117,7 +148,7 @@ func TestALaterRecordReplacesOneThatASnapshotBrought(t *testing.T) {
 	}
 }
 
-func TestUndatedRecordsSurviveASplitAndAMergeWithinAStripe(t *testing.T) {
+func TestUndatedRecordsSurviveASplitWithinAStripe(t *testing.T) {
 	const count = 900
 	for _, at := range []keyspace.Position{stripeMask / 2, stripeMask/2 + 1} {
 		r := openInBulk(t, vfs.NewMem())
@@ -132,56 +163,24 @@ func TestUndatedRecordsSurviveASplitAndAMergeWithinAStripe(t *testing.T) {
 		if r.countUndated(0, count) != count || r.contents(1)+r.contents(2) != want {
 			t.Error("the split has changed the records")
 		}
-		state.Range = whole
-		merge := next(state, eval.Effects{})
-		merge.Absorbed = &right.Range
-		r.must(r.Apply([]Update{merge}))
-		if r.countUndated(0, count) != count || r.contents(1) != want {
-			t.Error("the merge has changed the records")
-		}
-	}
-}
-
-func TestDamageToAnyPartOfAFileOfUndatedRecordsHidesNone(t *testing.T) {
-	const path, count = "store/retries/000000001", 4
-	disk := vfs.NewCrashableMem()
-	r := openInBulk(t, disk)
-	r.spillEntry(r.created(1), undatedRecords(0, count))
-	r.must(r.Flush())
-	size := r.retryFiles.Sizes()[1]
-	r.close()
-	for offset := size; offset >= 0; offset -= 7 {
-		fs := disk.CrashClone(vfs.CrashCloneCfg{})
-		if file, _ := fs.OpenReadWrite(path, ""); offset == size {
-			r.must(fs.Remove(path))
-		} else {
-			b := make([]byte, 1)
-			file.ReadAt(b, offset)
-			file.WriteAt([]byte{^b[0]}, offset)
-		}
-		s, err := Open(options(fs))
-		if err == nil {
-			for _, record := range undatedRecords(0, count).Retries {
-				_, _, failure := s.Retry(1, record.Position, record.ID)
-				err = errors.Join(err, failure)
-			}
-			r.must(s.Close())
-		}
-		if !errors.Is(err, ErrCorrupt) {
-			t.Errorf("damage at byte %d of %d gave %v", offset, size, err)
-		}
 	}
 }
 
 func TestAnIDThatWasReadAheadAsNewIsFoundOnceItIsStored(t *testing.T) {
-	r := openInBulk(t, vfs.NewMem())
-	defer r.close()
-	state, record := r.created(1), undatedRecord(0)
-	if misses := r.Misses(slices.Values([]Key{{Table: 1, Position: record.Position, ID: record.ID}})); len(misses) > 0 {
-		t.Error("a new ID needs the disk")
-	}
-	if r.spillEntry(state, undatedRecords(0, 1)); r.countUndated(0, 1) != 1 {
-		t.Error("the record is hidden")
+	for slot := range eval.AllSlots {
+		r := openInBulk(t, vfs.NewMem())
+		state, record := r.created(1), undatedRecord(0)
+		keys := slices.Values([]Key{{Table: 1, Position: record.Position, ID: record.ID}})
+		if misses := r.Misses(keys); len(misses) > 0 {
+			t.Error("a new ID needs the disk")
+		}
+		if r.spillEntry(state, turnTo(slot, undatedRecords(0, 1))); r.countUndated(0, 1) != 1 {
+			t.Errorf("the record in slot %d is hidden", slot)
+		}
+		if r.must(r.Fetch(r.Misses(keys))); r.countUndated(0, 1) != 1 {
+			t.Errorf("reading ahead hides the record in slot %d", slot)
+		}
+		r.close()
 	}
 }
 
@@ -198,14 +197,14 @@ func TestAScanThatWasReadAheadReadsNoDisk(t *testing.T) {
 	r.must(r.Flush())
 	scan := &kv.Op{Kind: kv.Scan, Key: []byte("order-1"), Limit: 500}
 	r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, Scan: scan}}))))
-	before, rows := r.db.Metrics().BlockCache.Misses, 0
+	before, rows := r.metrics().BlockCache.Misses, 0
 	for _, err := range r.Rows(1, 0, scan.Key) {
 		if r.must(err); rows == scan.Limit {
 			break
 		}
 		rows++
 	}
-	if misses := r.db.Metrics().BlockCache.Misses - before; misses > 0 || rows != scan.Limit {
+	if misses := r.metrics().BlockCache.Misses - before; misses > 0 || rows != scan.Limit {
 		t.Errorf("%d rows took %d blocks from the disk", rows, misses)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,8 +55,9 @@ func ParseRef(b []byte) (Ref, error) {
 
 // A Folder is a store's files. It is safe for concurrent use, and keeps no file open.
 type Folder struct {
-	fs  vfs.FS
-	dir string
+	fs      vfs.FS
+	dir     string
+	created atomic.Bool
 
 	mu    sync.Mutex
 	files map[Number]*file // Those that are complete.
@@ -68,12 +70,13 @@ type file struct {
 	retired bool
 }
 
-// Open opens a folder, or creates it. It cannot tell a file that a crash cut short from the others, but no Ref names one.
+// Open opens a folder. It cannot tell a file that a crash cut short from the others, but no Ref names one. The folder is
+// created only with the first file, so that a store which has none opens on a full disk.
 func Open(fs vfs.FS, dir string) (*Folder, error) {
-	if err := errors.Join(fs.MkdirAll(dir, 0o700), durable.SyncDir(fs, fs.PathDir(dir))); err != nil {
-		return nil, err
-	}
 	names, err := fs.List(dir)
+	if errors.Is(err, iofs.ErrNotExist) {
+		err = nil
+	}
 	f := &Folder{fs: fs, dir: dir, files: map[Number]*file{}, next: 1}
 	for _, name := range names {
 		number, err := strconv.ParseUint(name, 10, 63)
@@ -179,7 +182,23 @@ func (w *Writer) Add(pack []byte) Ref {
 	return w.end
 }
 
+// create makes the folder durable, if this process has yet to.
+func (f *Folder) create() error {
+	if f.created.Load() {
+		return nil
+	}
+	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+		return err
+	}
+	err := durable.SyncDir(f.fs, f.fs.PathDir(f.dir))
+	f.created.Store(err == nil)
+	return err
+}
+
 func (w *Writer) create() error {
+	if err := w.folder.create(); err != nil {
+		return err
+	}
 	created, err := w.folder.fs.Create(w.folder.path(w.end.File), Category)
 	if err != nil {
 		return err

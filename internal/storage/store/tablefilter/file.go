@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -12,14 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Format6Policy is that of the tables that folder format 6 has. Their filters can be used only whole.
+// Format6Policy is that of the tables that folder formats 6 to 8 have. Their filters can be used only whole.
 const Format6Policy = bloom.FilterPolicy(10)
 
+// ErrDamaged marks a filter that is not as it was written.
+var ErrDamaged = errors.New("a table's filter is damaged")
+
 // A file is the filter in one of Pebble's table files. Whatever cannot be read of it says that any key may be there, so
-// a bad disk costs searches, and hides no key. Pebble reports the damage when it meets it.
+// a bad disk hides no key. The failure is reported too, since Pebble itself may never read that part.
 type file struct {
 	set  *Set
 	path string
@@ -36,65 +40,82 @@ type place struct {
 	table   tableName
 }
 
-func (f *file) open() (vfs.File, error) {
-	opened, err := f.set.config.FS.Open(f.path)
+// check reports whether an operation on the file has worked. A compaction may have deleted the file, which is no failure.
+func (f *file) check(err error) bool {
 	if errors.Is(err, fs.ErrNotExist) {
 		f.set.outdated.Store(true)
+	} else if err != nil {
+		f.set.config.Failed(fmt.Errorf("reading the filter of %s: %w", f.path, err))
 	}
-	return opened, err
+	return err == nil
 }
 
 // locate returns nil if it fails.
 func (f *file) locate() *place {
 	f.locating.Lock()
 	defer f.locating.Unlock()
-	if found := f.place.Load(); found != nil {
-		return found
-	}
-	opened, err := f.open()
-	if err != nil {
-		return nil
-	}
-	readable, err := sstable.NewSimpleReadable(opened)
-	if err != nil {
-		opened.Close()
-		return nil
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		readable.Close()
-		return nil
-	}
-	defer reader.Close()
-	if layout, err := reader.Layout(); err == nil {
-		for _, name := range []string{Format6Policy.Name(), policyName} {
-			if handle, ok := layout.FilterByName("fullfilter." + name); ok {
-				found := &place{Handle: handle, format6: name != policyName}
-				if property := reader.UserProperties[nameProperty]; property != "" {
-					copy(found.table[:], property[1:]) // The first byte is Pebble's own.
-				}
-				f.place.Store(found)
-			}
+	if f.place.Load() == nil {
+		if found, err := f.readPlace(); f.check(err) {
+			f.place.Store(found)
 		}
 	}
 	return f.place.Load()
 }
 
-// read reports whether it has filled b. It opens the file each time, since a store can have more than may be open.
-func (f *file) read(b []byte, offset uint64) bool {
-	opened, err := f.open()
+// readPlace returns nil if the table has no filter.
+func (f *file) readPlace() (found *place, _ error) {
+	opened, err := f.set.config.FS.Open(f.path)
 	if err != nil {
-		return false
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(opened)
+	if err != nil {
+		opened.Close()
+		return nil, err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		readable.Close()
+		return nil, err
+	}
+	defer reader.Close()
+	layout, err := reader.Layout()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{Format6Policy.Name(), policyName} {
+		if handle, ok := layout.FilterByName("fullfilter." + name); ok {
+			found = &place{Handle: handle, format6: name != policyName}
+			if property := reader.UserProperties[nameProperty]; property != "" {
+				copy(found.table[:], property[1:]) // The first byte is Pebble's own.
+			}
+		}
+	}
+	return found, nil
+}
+
+// read fills b, and has isSound judge it. It opens the file each time, since a store can have more than may be open.
+func (f *file) read(b []byte, offset uint64, isSound func() bool) error {
+	opened, err := f.set.config.FS.Open(f.path)
+	if err != nil {
+		return err
 	}
 	defer opened.Close()
-	n, _ := opened.ReadAt(b, int64(offset))
-	return n == len(b)
+	n, err := opened.ReadAt(b, int64(offset))
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if n < len(b) || !isSound() {
+		return ErrDamaged
+	}
+	return nil
 }
 
 // load brings a filter into memory.
 func (f *file) load(at *place) {
 	b := make([]byte, at.Length+block.TrailerLen)
-	if f.read(b, at.Offset) && block.ValidateChecksum(block.ChecksumTypeCRC32c, b, at.Handle) == nil {
+	isSound := func() bool { return block.ValidateChecksum(block.ChecksumTypeCRC32c, b, at.Handle) == nil }
+	if f.check(f.read(b, at.Offset, isSound)) {
 		f.resident.Store(new(Bloom(b[:at.Length])))
 	}
 }
@@ -116,6 +137,6 @@ func (f *file) lacks(key []byte, hash uint64, mayRead bool) bool {
 		return false
 	}
 	line, offset := make(Bloom, LineSize), lineAt(hash, int(at.Length))
-	return f.read(line, at.Offset+uint64(offset)) &&
-		binary.LittleEndian.Uint64(line[bitsSize:]) == checksum(line, offset) && line.Lacks(hash)
+	isSound := func() bool { return binary.LittleEndian.Uint64(line[bitsSize:]) == checksum(line, offset) }
+	return f.check(f.read(line, at.Offset+uint64(offset), isSound)) && line.Lacks(hash)
 }

@@ -17,7 +17,7 @@ import (
 const nameProperty = "cellstone.name"
 
 // A tableName is the SHA-256 of the hashes of a table's keys, so tables with the same name can share a filter. It is zero for
-// a table of folder format 6.
+// a table of folder formats 6 to 8.
 type tableName [sha256.Size]byte
 
 // NewNamer returns the collector that names a table.

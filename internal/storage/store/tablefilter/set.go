@@ -27,6 +27,9 @@ type Config struct {
 	Dir    string
 	Memory int64
 
+	// Failed is told, on any goroutine, of a filter that cannot be read or is damaged.
+	Failed func(error)
+
 	// Priority says how much the filter of a table with these bounds is wanted in memory. It depends only on their
 	// first bytes. If it is zero, the Set keeps no filter, and says that any key within them may be there.
 	Priority func(smallest, largest []byte) int
