@@ -234,7 +234,7 @@ func readSnapshot(r *codec.Reader) *snapshot.Message {
 		flags := r.UintUpTo(snapshotFlags)
 		m.Needed, m.Repair = flags&snapshotNeeded != 0, flags&snapshotRepairs != 0
 		if flags&snapshotInPieces != 0 {
-			m.Piece = store.Piece{Number: int(r.UintUpTo(snapshot.MaxPieces)), Of: int(r.UintUpTo(snapshot.MaxPieces))}
+			m.Piece = store.Piece{Number: int(r.UintUpTo(uint64(snapshot.MaxPieces))), Of: int(r.UintUpTo(uint64(snapshot.MaxPieces)))}
 			if m.LogStart = r.Uint(); m.Piece.Of == 0 {
 				r.Fail()
 			}

@@ -63,7 +63,7 @@ func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	if s.unflushed() >= room {
 		return nil
 	}
-	if err := s.settleAll(); err != nil {
+	if err := s.Spill(); err != nil {
 		return err
 	}
 	if wasClean := s.garbage.clean.Swap(true); !wasClean || s.garbage.written.Load() >= worthReclaiming {
