@@ -8,7 +8,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -83,27 +82,18 @@ func withADeadDomain(nodes cell.NodeID) (*controller.Core, time.Time) {
 	return core, now
 }
 
-func TestACopyThatCanWaitIsPlacedOnlyWithAllItsReplicas(t *testing.T) {
-	core, now := withADeadDomain(3)
-	if d, _ := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 3, CanWait: true}}); d != nil {
-		t.Fatalf("it was placed as %v", d.Rows.Ranges)
-	}
-}
-
-func TestACellWithOneOfThreeDomainsDeadPlacesACopyWithFiveReplicas(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "festival-4082", Symptom: `no copy was placed: .*at least 3 domains`}) {
-		return
-	}
-	core, now := withADeadDomain(5)
-	if d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 5}}); d == nil {
-		t.Fatalf("no copy was placed: %v", err)
-	}
-}
-
-func TestACellWithOneOfThreeDomainsDeadPlacesANewCopy(t *testing.T) {
-	core, now := withADeadDomain(3)
-	if d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 3}}); d == nil {
-		t.Fatalf("no copy was placed: %v", err)
+func TestACellWithOneOfThreeDomainsDeadPlacesACopyWithAllItsVoters(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		core, now := withADeadDomain(cell.NodeID(replicas))
+		d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: replicas}})
+		if d == nil {
+			t.Fatalf("no copy with %d replicas was placed: %v", replicas, err)
+		}
+		for _, r := range d.Rows.Ranges {
+			if len(r.Voters()) != replicas {
+				t.Errorf("a range of %d replicas has the voters %v", replicas, r.Voters())
+			}
+		}
 	}
 }
 

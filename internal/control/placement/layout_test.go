@@ -160,7 +160,7 @@ func TestANewRangeHasAMinorityOnAbsentNodesOnlyIfItMust(t *testing.T) {
 		table := cell.Table{ID: id, Replicas: rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas"), Parts: []keyspace.Bounds{keyspace.Whole(id)}}
 
 		whole, wholeErr := placement.Layout(v, placement.Policy{}, table, 2)
-		copied, err := placement.LayoutCopy(v, placement.Policy{}, table, 1, 2)
+		copied, err := placement.LayoutCopy(v, placement.Policy{}, table, 1, 0, 2)
 		if err != wholeErr || err != nil && onlyOneDomain && v.Fits(table.Replicas, (*placement.Node).Stores) {
 			t.Fatalf("a table gets %v, and a copy %v", wholeErr, err)
 		}

@@ -161,11 +161,11 @@ func TestABackupNeedsNoRightToListTheFolderAbove(t *testing.T) {
 		var none [2]unix.CapUserData // Without its capabilities, root is bound by modes too.
 		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
 		if err == nil {
-			_, err = Create(t.Context(), &growingFleet{tables: []string{"t"}}, filepath.Join(above, "shop"), quiet)
+			_, err = Create(t.Context(), &growingFleet{tables: []string{"t"}}, Folder(filepath.Join(above, "shop")), quiet)
 		}
 		created <- err
 	}()
 	must(t, <-created)
-	_, err := Verify(t.Context(), filepath.Join(above, "shop"), quiet)
+	_, err := Verify(t.Context(), Folder(filepath.Join(above, "shop")), quiet)
 	must(t, err)
 }

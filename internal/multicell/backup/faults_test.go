@@ -239,7 +239,7 @@ func TestARestoreLeavesKeysWithNoStandbyOnlyIfTheyCanHaveNone(t *testing.T) {
 			var noticed atomic.Bool
 			o := quiet
 			o.Notice = func(text string) { noticed.CompareAndSwap(false, strings.Contains(text, "only in their home")) }
-			r, err := Plan(t.Context(), f, dir, o)
+			r, err := Plan(t.Context(), f, Folder(dir), o)
 			must(t, err)
 			if err := r.Run(t.Context()); !errors.Is(err, c.err) || noticed.Load() != c.notice {
 				t.Errorf("%s: the restore ended in %v, and gave notice: %t", name, err, noticed.Load())
@@ -390,13 +390,13 @@ func (f *movingFleet) Call(ctx context.Context, method string, request, reply an
 
 func TestABackupOutlastsMovesButNotALossOfWrites(t *testing.T) {
 	dir := t.TempDir()
-	_, err := Create(t.Context(), &movingFleet{growingFleet: growingFleet{tables: []string{"t"}}, moves: 1, dropsWrites: true}, dir, quiet)
+	_, err := Create(t.Context(), &movingFleet{growingFleet: growingFleet{tables: []string{"t"}}, moves: 1, dropsWrites: true}, Folder(dir), quiet)
 	if !hasCode(err, CodeCutLost) {
 		t.Errorf("across a failover, the backup gave %v", err)
 	}
-	_, err = Create(t.Context(), &movingFleet{growingFleet: growingFleet{tables: []string{"t"}}, moves: 30}, dir, quiet)
+	_, err = Create(t.Context(), &movingFleet{growingFleet: growingFleet{tables: []string{"t"}}, moves: 30}, Folder(dir), quiet)
 	must(t, err) // So the first has left the folder empty, too.
-	_, err = Verify(t.Context(), dir, quiet)
+	_, err = Verify(t.Context(), Folder(dir), quiet)
 	must(t, err)
 }
 

@@ -48,7 +48,7 @@ func TestImagesGoOnlyToNodesThatCanRunThem(t *testing.T) {
 		t.Errorf("%d tasks started, and only the plain one can", started)
 	}
 	demand := shop[0].demand()
-	if why := r.explain(demand); !strings.Contains(why, "3 unable to run images (n2: "+lack) {
+	if why := r.explain(shop[0].line); !strings.Contains(why, "3 unable to run images (n2: "+lack) {
 		t.Errorf("the status says: %s", why)
 	}
 	room := r.Rooms([]Want{{Demand: demand, Count: 1}})[0]
