@@ -114,15 +114,15 @@ var Bugs = []Bug{
 		edits: []edit{{file: "internal/storage/store/misses.go", old: "name[1], commits})", new: "name[1]})"}},
 	},
 	{
-		Name:  "id-run-not-stored",
-		Story: "Pebble does not name the index of a spill's request IDs, so after a restart their retries run again",
+		Name:  "lasting-id-not-sought",
+		Story: "a lookup leaves out the slots that keep callers' own IDs for hours, so their late retries run again",
 		Store: true,
-		edits: []edit{{file: "internal/storage/store/idruns.go", old: "return batch.Set(runKey(run), run.Append(nil), nil)", new: "return nil"}},
+		edits: []edit{{file: "internal/storage/store/retries.go", old: "for slot := range eval.AllSlots {", new: "for slot := range eval.Slots {"}},
 	},
 	{
 		Name:  "unsynced-retry-file",
 		Story: "Pebble names retry records in a file that has not been synced, so a power cut leaves the store corrupt",
-		edits: []edit{{file: "internal/storage/store/retryfile/retryfile.go", old: ", syncDir(f.fs, f.dir)); err != nil", new: "); err != nil"}},
+		edits: []edit{{file: "internal/storage/store/retryfile/retryfile.go", old: ", durable.SyncDir(f.fs, f.dir)); err != nil", new: "); err != nil"}},
 	},
 	{
 		Name:  "retry-file-deleted-early",

@@ -20,15 +20,15 @@ type counters struct {
 // A counterSet has rows one after another, the last that was used first, and then zeros. Four counters fit.
 type counterSet [counterSetSize]byte
 
-// A row is a byte with its length, its name, its version, its expiry if the first byte has a flag, and its value.
-// The version is negated if the row is Carried.
+// A row is a byte with its length and flags, its name, its version, its expiry if the first byte has a flag, and its value.
 const (
 	counterSetSize = 128
 	maxCachedValue = 31
 
-	versionAt  = 1 + 8 + 5
-	valueAt    = versionAt + 8
-	expiryFlag = 0x80
+	versionAt   = 1 + 8 + 5
+	valueAt     = versionAt + 8
+	expiryFlag  = 0x80
+	carriedFlag = 0x40
 )
 
 // A counterName stands for a key, in one life of its replica. With the 104 secret bits that the cache keeps,
@@ -63,7 +63,7 @@ func (set *counterSet) endOf(start int) int {
 	if start == len(set) {
 		return start
 	}
-	return start + int(set[start]&^expiryFlag)
+	return start + int(set[start]&^(expiryFlag|carriedFlag))
 }
 
 // find returns where a row is. If there is none, both are the end of the last row.
@@ -109,9 +109,7 @@ func (cs *counters) get(name counterName) (eval.Row, bool) {
 		copy(set[:], encoded)
 	}
 	row, value := eval.Row{Version: kv.Version(binary.LittleEndian.Uint64(encoded[versionAt:]))}, encoded[valueAt:]
-	if row.Version < 0 {
-		row.Version, row.Carried = -row.Version, true
-	}
+	row.Carried = encoded[0]&carriedFlag != 0
 	if encoded[0]&expiryFlag != 0 {
 		row.Expires, value = kv.Timestamp(binary.LittleEndian.Uint64(value)), value[8:]
 	}
@@ -132,13 +130,13 @@ func (cs *counters) note(name counterName, row eval.Row, exists bool) bool {
 	encoded := make([]byte, valueAt, counterSetSize/2)
 	binary.LittleEndian.PutUint64(encoded[versionAt-8:], name[0])
 	binary.LittleEndian.PutUint64(encoded[1:], name[1])
-	if row.Carried {
-		row.Version = -row.Version
-	}
 	binary.LittleEndian.PutUint64(encoded[versionAt:], uint64(row.Version))
 	if row.Expires != 0 {
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(row.Expires))
 		encoded[0] = expiryFlag
+	}
+	if row.Carried {
+		encoded[0] |= carriedFlag
 	}
 	encoded = append(encoded, row.Value...)
 	encoded[0] |= byte(len(encoded))

@@ -22,6 +22,7 @@ func TestPinnedFormats(t *testing.T) {
 	ownID := kv.RequestID{Session: 6, Seq: 7}
 	e := filling("v", 0xff)
 	e.Retries = append(e.Retries, eval.Retry{Position: 0xff, ID: ownID, Record: []byte("own")})
+	e.Retries = append(e.Retries, eval.Retry{Position: 0x100, ID: ownID, Record: []byte("lasting"), Lasting: true})
 	e.Kept, e.Ship, e.Meta.Clock = e.Changes, true, 9
 	r.spillEntry(r.created(1), e)
 	r.must(r.MarkWhole())

@@ -48,6 +48,7 @@ func (r rig) countUndated(first, count int) (found int) {
 
 // turnTo has an entry fill a slot, among eval.AllSlots.
 func turnTo(slot int, e eval.Effects) eval.Effects {
+	e.Meta.Window.Extended = true
 	e.Meta.Window.Slot, e.Meta.Window.OwnIDSlot = slot%eval.Slots, slot%eval.Slots
 	for i := range e.Retries {
 		e.Retries[i].Lasting = slot >= eval.Slots
