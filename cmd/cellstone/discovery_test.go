@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -13,22 +14,28 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/miekg/dns"
+
 	"github.com/cellstone/cellstone/internal/lab/gocmd"
 )
 
 const withDNS = "--node-flag=--dns-listen=127.0.0.1:0"
 
-// balanceService starts HAProxy for a service, and returns its address. The header Task-Addr says which task answered.
-func (sh shell) balanceService(service string) string {
+// resolver returns the address at which the first node answers DNS.
+func (sh shell) resolver() string {
 	nodes, err := sh.fleet().Nodes()
 	sh.must(err)
 	log, err := os.ReadFile(nodes[0].LogFile)
 	sh.must(err)
-	resolver := regexp.MustCompile(`answering DNS.* addr=(\S+)`).FindSubmatch(log)[1]
+	return string(regexp.MustCompile(`answering DNS.* addr=(\S+)`).FindSubmatch(log)[1])
+}
+
+// balanceService starts HAProxy for a service, and returns its address. The header Task-Addr says which task answered.
+func (sh shell) balanceService(service string) string {
 	config, err := os.ReadFile("../../deploy/haproxy/service.cfg")
 	sh.must(err)
 	config = append(config, "    http-response set-header Task-Addr %si:%sp\n"...)
-	return sh.startHAProxy(config, "SERVICE_BIND=fd@3", "SERVICE="+service, "CELLSTONE_DNS="+string(resolver))
+	return sh.startHAProxy(config, "SERVICE_BIND=fd@3", "SERVICE="+service, "CELLSTONE_DNS="+sh.resolver())
 }
 
 func TestHAProxyFindsAServiceByDNS(t *testing.T) {
@@ -92,5 +99,16 @@ func TestHAProxyBalancesTheCheckoutExample(t *testing.T) {
 	})
 	if left := strings.TrimSpace(sh.text("stock", "get", "mug").exits(0).stdout); left != strconv.Itoa(stock-orders) {
 		t.Errorf("%s mugs of %d are left after %d orders", left, stock, orders)
+	}
+}
+
+func TestDNSFindsAServiceInAnyCaseAndDeniesNoNameAboveIt(t *testing.T) {
+	sh := newFleet(t, "--cells=1", "--nodes=3", "--batch=1", withDNS)
+	sh.ok("job", "run", "--name=Shop.eu", "--service", "--port=http", "--wait", "--", "sleep", "1000")
+	for name, want := range map[string]string{"shop.EU": "NOERROR 1", "eu": "NOERROR 0", "u": "NXDOMAIN 0", "_http._tcp.eu": "NXDOMAIN 0"} {
+		sh.eventually(name+" gets "+want, func() bool {
+			reply, err := dns.Exchange(new(dns.Msg).SetQuestion(name+".job.cellstone.internal.", dns.TypeSRV), sh.resolver())
+			return err == nil && fmt.Sprint(dns.RcodeToString[reply.Rcode], " ", len(reply.Answer)) == want
+		})
 	}
 }

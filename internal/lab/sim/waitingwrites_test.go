@@ -74,3 +74,26 @@ func TestStoryAWriteStopsWaitingForItsStandbyWhenTheLeaseEnds(t *testing.T) {
 		sc.must(answers[kv.Interrupted] == 1, "after a failover, the old home has answered %v", answers)
 	})
 }
+
+func TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory(t *testing.T) {
+	const limit = 64 << 10
+	settings := plainFleet()
+	settings.cell.limits.requestMemory = limit
+	settings.tables[0].WaitRemote = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.cutStandbyOffFromIdleHome()
+		writes, reads := answerTally{}, answerTally{}
+		for i := range 400 {
+			write := sc.waitingWrite(i, 1)
+			write.WaitRemote = false
+			sc.offer(write, writes)
+			sc.wait(2 * ms)
+		}
+		read := sc.waitingWrite(0, 0)
+		read.WaitRemote, read.Ops[0].Kind = false, kv.Get
+		sc.offer(read, reads)
+		sc.wait(500 * ms)
+		sc.must(reads[kv.OK] == 1, "a read was answered %v, beside writes that were answered %v", reads, writes)
+		sc.must(writes[kv.OK] == 0, "with no standby in reach, the writes were answered %v", writes)
+	})
+}

@@ -136,3 +136,15 @@ func TestACrowdedNodePacesEvenOneCaller(t *testing.T) {
 		t.Error("a request waits although the last tick found none")
 	}
 }
+
+func TestAPacerThatIsOffKeepsNoRequestWaitingUntilTheNodeIsCrowded(t *testing.T) {
+	m := newModel(20_000, 0)
+	m.pacer.Off = true
+	if r := m.run(time.Second); r.longestWait > 0 || r.served == 0 {
+		t.Errorf("%+v", r)
+	}
+	m.crowded = true
+	if r := m.run(time.Second); r.longestWait == 0 {
+		t.Errorf("crowded: %+v", r)
+	}
+}

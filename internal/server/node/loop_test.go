@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,4 +36,16 @@ func TestNoRequestIsJudgedByATimeFromBeforeItArrived(t *testing.T) {
 	if n.turn(); len(answer) == 0 {
 		t.Error("the next turn did not answer the request")
 	}
+}
+
+func TestASealWakesAnIdleLoop(t *testing.T) {
+	n := newUnluckyNode(t)
+	n.ready.Store(true)
+	var stopping sync.WaitGroup
+	stopping.Go(func() { n.seal(t.Context()) })
+	began := time.Now()
+	if n.poller.Wait(time.Minute, false); time.Since(began) >= time.Minute {
+		t.Error("the loop slept through the seal")
+	}
+	stopping.Wait()
 }

@@ -71,7 +71,7 @@ func TestACallFromAnotherVersionIsRefused(t *testing.T) {
 				t.Errorf("%s, from %s, got %q", path, why, code)
 			}
 		}
-		later := fmt.Sprint(path, "?protocol=", wire.NodeVersion+1)
+		later := fmt.Sprint(path, "?protocol=", release.Newest+1)
 		refused("a later node", nodeSecret, later)
 		refused("a released node in a fleet", nodeSecret, path, adminapi.FleetHeader)
 		if n.codeFor(t, token, later) == wire.RejectForbidden {

@@ -3,11 +3,15 @@ package adminserver
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/backup"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // The directory accepts only a claim that has its own count of ended restores, which is zero while its map has no record.
@@ -22,5 +26,24 @@ func TestAFleetCountsEndedRestoresByItsMapAndNotByAnOldRow(t *testing.T) {
 	d := New(Config{Name: "east-1", Cell: healthyCell{}, Directory: []string{"directory:1"}, Map: func() *fleet.Map { return m }, Do: do})
 	if held, err := d.readRestores(t.Context()); err != nil || held != (backup.Claim{Backup: "unfinished"}) {
 		t.Errorf("the claim is %+v, with the error %v", held, err)
+	}
+}
+
+func TestATableIsNotDroppedWhileItsFleetIsBeingRestored(t *testing.T) {
+	do := func(_ context.Context, _ string, cmd kv.Command) kv.Result {
+		if cmd.Ops[0].Kind != kv.Call {
+			return kv.Result{Items: make([]kv.Item, len(cmd.Ops))} // A fleet writes no row.
+		}
+		var body any = struct{}{}
+		if actor.MethodOf(&cmd) == directory.MethodRestores {
+			body = fleet.Restores{Backup: "unfinished"}
+		}
+		reply, _ := json.Marshal(map[string]any{"body": body})
+		return kv.Result{Items: []kv.Item{{Value: reply}}}
+	}
+	m := healthyFleetView().Map
+	d := New(Config{Name: "east-1", Cell: healthyCell{}, Directory: []string{"directory:1"}, Map: func() *fleet.Map { return m }, Do: do})
+	if _, err := d.dropTable(t.Context(), adminapi.DropRequest{Name: "orders"}); !hasCode(err, backup.CodeRestoring) {
+		t.Errorf("the drop got %v", err)
 	}
 }
