@@ -96,7 +96,7 @@ func (s PlacedShard) DroppedSince(settled Epoch) (first *RetiredCopy, replayable
 			continue
 		}
 		i := slices.IndexFunc(s.Span.RetiredCopies, func(r RetiredCopy) bool { return r.Failover != 0 && r.PriorLoss == loss && r.Epoch >= loss })
-		if i < 0 || s.Span.RetiredCopies[i].Uncertain || s.Span.RetiredCopies[i].Whole {
+		if i < 0 || !s.Span.RetiredCopies[i].leftPrefix() {
 			return nil, false
 		}
 		if first == nil {
@@ -105,6 +105,12 @@ func (s PlacedShard) DroppedSince(settled Epoch) (first *RetiredCopy, replayable
 		loss = s.Span.RetiredCopies[i].Epoch + 1
 	}
 	return first, true
+}
+
+// leftPrefix reports whether the failover that retired a copy promoted a prefix of its writes, as far as is known.
+func (r RetiredCopy) leftPrefix() bool {
+	fellBack := r.NewHome.Stream == 0
+	return !fellBack && !r.NewHomeHadGap() && !r.Whole
 }
 
 // MethodSalvageShard is served by a span manager. It takes a ShardSalvageRequest, and returns a ShardSalvagePage.

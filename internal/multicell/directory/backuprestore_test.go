@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 )
 
 func TestTheRecordOfARestoreOutlivesTheDirectorysDisks(t *testing.T) {
@@ -14,9 +14,9 @@ func TestTheRecordOfARestoreOutlivesTheDirectorysDisks(t *testing.T) {
 		// Each change is followed at once by the loss of the disks, or by a return to those from before it.
 		expect := func(method string, request any, backup string, ended uint64) {
 			t.Helper()
-			disks := w.row
+			disks := w.rows
 			if wiped {
-				disks = kv.Item{}
+				disks = actortest.Rows{}
 			}
 			if _, err := perform[fleet.Restores](w, method, request); err != nil {
 				t.Fatal(err)

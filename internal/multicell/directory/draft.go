@@ -39,7 +39,8 @@ type draft struct {
 	*view
 	pace Pace
 	rand *rand.Rand
-	jobs bool
+
+	jobs, unfinished bool // See Config.
 
 	changed bool
 	events  []event // For the log, once the draft is stored.

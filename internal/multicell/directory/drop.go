@@ -18,6 +18,9 @@ import (
 const MethodDropTable = "drop-table"
 
 func (d *draft) dropTable(req adminapi.DropRequest) (progress adminapi.Progress, err error) {
+	if !d.unfinished { // A late repeat drops a new table, and unsalvaged copies are erased unnamed. See journal/6100.
+		return progress, adminapi.ErrUnfinished("dropping a table")
+	}
 	table, exists := d.Map.StoredIn(req.Name)
 	switch err = cmp.Or(req.Check(), d.checkMayChangeTables()); {
 	case err != nil:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 )
 
@@ -45,7 +46,7 @@ func TestARunningCellKeepsItsName(t *testing.T) {
 	first := w.addCell("south-1", 1)
 	w.run(10 * time.Second)
 	namesake := first.report()
-	namesake.CellID, namesake.Digest = "other", emptyDigest
+	namesake.CellID, namesake.Digest = "other", mapsync.Empty.Digest
 	if _, err := perform[fleet.Renewal](w, fleet.MethodReport, namesake); err == nil || !strings.Contains(err.Error(), RenameAdvice) {
 		t.Errorf("a namesake reported, and got the error %v", err)
 	}

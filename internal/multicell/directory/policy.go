@@ -60,6 +60,9 @@ func (d *draft) replaceOrder(req PolicyRequest) (none struct{}, err error) {
 		d.tell("the standing order was withdrawn by "+req.By, fleet.Span{})
 		return none, nil
 	}
+	if !d.unfinished { // Nobody would be watching if the standby had been restored. See journal/6100.
+		return none, adminapi.ErrUnfinished("a standing order")
+	}
 	d.Order, err = failoverpolicy.NewOrder(req.PolicyRequest, req.By, d.facts())
 	d.tell("a standing order was given by "+req.By, fleet.Span{})
 	return none, err

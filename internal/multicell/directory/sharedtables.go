@@ -57,7 +57,10 @@ func (d *draft) shares(spec adminapi.TableSpec) (bool, error) {
 		return false, errTableExists(spec.Name)
 	case isShared || hasOwn || !isOrdinary(spec.Name):
 		return isShared, nil
-	case spec.Spans != "":
+	case !d.unfinished && spec.Spans == adminapi.SpansShared:
+		// A forgotten table's number is given out again, and its rows are in no salvage. See journal/6100.
+		return false, adminapi.ErrUnfinished("a shared table")
+	case !d.unfinished || spec.Spans != "":
 		return spec.Spans == adminapi.SpansShared, nil
 	}
 	own := slices.DeleteFunc(slices.Clone(d.Map.Tables), func(t fleet.Table) bool { return !isOrdinary(t.Name) })

@@ -41,6 +41,7 @@ type world struct {
 
 	cells     []*modelCell
 	jobs      bool
+	gated     bool // Config.Unfinished is off.
 	unchecked bool // A benchmark has no time for the invariants.
 }
 
@@ -62,7 +63,7 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *actor.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Voters: w.describeVoters, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs})
+		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Voters: w.describeVoters, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs, Unfinished: !w.gated})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return

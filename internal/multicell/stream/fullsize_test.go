@@ -54,6 +54,9 @@ type modelHomeRange struct {
 	backlog      [][]byte
 	last, closed kv.Timestamp
 	onward       kv.Timestamp
+
+	stopped   bool // It answers pulls, but has lost its lease.
+	countedIn fleet.Revision
 }
 
 type modelPlace struct {
@@ -228,7 +231,9 @@ func (m *model) serve(cell string, cmd kv.Command, reply func(kv.Result)) {
 		var control eval.Control
 		body, _ := eval.ParseAnswer(kv.Result{Items: []kv.Item{{Value: cmd.Ops[0].Value}}}, &control)
 		if i := int(uint64(cmd.Position()) / m.width()); control.Pull != nil {
-			reply(eval.Answer(m.pull(i, control.Pull)))
+			result := eval.Answer(m.pull(i, control.Pull))
+			result.Serving = !m.home[i].stopped
+			reply(result)
 		} else {
 			reply(eval.Answer(m.apply(i, control.Apply.After, body), nil))
 		}
@@ -246,7 +251,7 @@ func (m *model) pull(i int, p *eval.Pull) (answer eval.Pulled, entries []byte) {
 		r.backlog = r.backlog[1:]
 	}
 	answer = eval.Pulled{Bounds: m.bounds(100, i), Ready: true, Leadership: 1, From: p.After, To: r.closed, Last: r.last, Time: now}
-	answer.Crowded = m.crowded
+	answer.Crowded, answer.CountedIn = m.crowded, r.countedIn
 	if p.Onward {
 		answer.From = max(p.After, r.onward)
 	}

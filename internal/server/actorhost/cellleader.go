@@ -127,7 +127,7 @@ func (l *Host) openDirectory(t *actor.Task) (*directory.Directory, error) {
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
 	return directory.Open(t, directory.Config{
 		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, Voters: c.Node.Voters,
-		Stored: c.Node.SetMap, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil,
+		Stored: c.Node.SetMap, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil, Unfinished: c.Unfinished,
 	})
 }
 

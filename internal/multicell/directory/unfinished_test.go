@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func gatedWorld(t *testing.T) *world {
+	w := settledWorld(t, 1)
+	w.gated = true
+	w.elect()
+	w.run(10 * time.Second)
+	return w
+}
+
+func TestUnfinishedFeaturesAreRefused(t *testing.T) {
+	w := gatedWorld(t)
+	w.mustAsk(MethodCreateTable, adminapi.TableSpec{Name: "orders", Replicas: 3})
+	w.mustSettle(time.Minute)
+	hour, before := adminapi.MillisOf(time.Hour), w.stored.Digest()
+	for _, c := range []struct {
+		method  string
+		request any
+	}{
+		{MethodCreateInventory, adminapi.InventorySpec{Name: "shop"}},
+		{MethodDropTable, adminapi.DropRequest{Name: "orders"}},
+		{MethodPolicy, PolicyRequest{By: "operator"}},
+		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Spans: adminapi.SpansShared}},
+		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Feed: hour}},
+		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, WaitRemote: true}},
+		{MethodAlterTable, adminapi.TableChange{Name: "orders", Feed: &hour}},
+		{MethodAlterTable, adminapi.TableChange{Name: "orders", WaitRemote: new(true)}},
+	} {
+		if _, err := perform[struct{}](w, c.method, c.request); codeOf(err) != adminapi.CodeUnfinished {
+			t.Errorf("%s %+v: %v", c.method, c.request, err)
+		}
+	}
+	if w.stored.Digest() != before || w.current.record.Value.Order != nil {
+		t.Error("a refusal has changed the ledger")
+	}
+}
+
+func TestNoTableIsSharedUnaskedWhileThatIsUnfinished(t *testing.T) {
+	w := gatedWorld(t)
+	for i := range ownTablesUnasked + 1 {
+		w.mustAsk(MethodCreateTable, adminapi.TableSpec{Name: fmt.Sprint("table-", i), Replicas: 3, NoStandby: true})
+	}
+	if len(w.stored.SharedTables) > 0 {
+		t.Errorf("these are shared: %+v", w.stored.SharedTables)
+	}
+}
