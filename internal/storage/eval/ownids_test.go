@@ -103,9 +103,6 @@ func (p *copyPair) wait(d time.Duration) {
 // ship sends the home's new entries, and then a backfill if one is wanted.
 func (p *copyPair) ship(backfill bool) (records []eval.Retry) {
 	pull := eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, After: p.after, Limit: 1 << 20, Now: p.standby.now.Wall}
-	if backfill {
-		pull.Page = &wholeCopy
-	}
 	answer, deflated := control[eval.Pulled](p.home, eval.Control{Pull: &pull})
 	entries, err := eval.Inflate(deflated)
 	p.home.must(err)
@@ -118,8 +115,31 @@ func (p *copyPair) ship(backfill bool) (records []eval.Retry) {
 		shipment := eval.AppendShipment(nil, p.shipped, effects.Meta.Clock, &effects)
 		p.standby.batch(eval.Control{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 1, Stream: 1}}.Command(wholeCopy, shipment))
 	}
+	if backfill {
+		p.takePage(p.readPage())
+	}
 	p.standby.must(p.standby.store.Spill())
 	return records
+}
+
+// readPage begins a backfill, and returns the request that takes the whole of the home to the standby.
+func (p *copyPair) readPage() kv.Command {
+	request := eval.Backfill{Epoch: 1, Stream: 1, Session: 1}
+	control[eval.Backfilled](p.standby, eval.Control{Backfill: &request})
+	pull := eval.Pull{Bounds: p.home.state.Range.Bounds, Epoch: 1, Follower: standbyCopy, Limit: 1 << 20, Now: p.standby.now.Wall, Page: new(eval.PageRequest)}
+	answer, deflated := control[eval.Pulled](p.home, eval.Control{Pull: &pull})
+	page, err := eval.Inflate(deflated)
+	p.home.must(err)
+	request.Extent = answer.Page
+	return eval.Control{Backfill: &request}.Command(wholeCopy, page)
+}
+
+func (p *copyPair) takePage(request kv.Command) {
+	var answer eval.Backfilled
+	_, err := eval.ParseAnswer(p.standby.batch(request)[0], &answer)
+	if p.standby.must(err); !answer.Taken || !answer.Cursor.Done {
+		p.standby.t.Fatalf("the standby answered a page with %+v", answer)
+	}
 }
 
 func (p *copyPair) promote() {
@@ -166,6 +186,34 @@ func TestAStandbyAnswersForTheLatestUseOfAnOwnID(t *testing.T) {
 			p.promote()
 			expectStock(t, p.standby.batch(restock)[0], "200", true)
 		}
+	}
+}
+
+func TestALatePageLeavesTheRecordOfAnOwnIDsNextUse(t *testing.T) {
+	p := newCopyPair(t, 0)
+	p.home.batch(restock)
+	p.ship(false)
+	p.wait(13*time.Hour - time.Second)
+	page := p.readPage()
+	p.wait(2 * time.Second)
+	expectStock(t, p.home.batch(restock)[0], "200", false)
+	p.ship(false)
+	p.takePage(page)
+	p.standby.must(p.standby.store.Spill())
+	p.promote()
+	expectStock(t, p.standby.batch(restock)[0], "200", true)
+}
+
+func TestABackfilledStandbyForgetsAnOwnIDWhenItsHomeDoes(t *testing.T) {
+	for _, standbyAhead := range []time.Duration{day, -day} {
+		p := newCopyPair(t, standbyAhead)
+		p.home.batch(restock)
+		p.takePage(p.readPage())
+		p.promote()
+		p.wait(12 * time.Hour)
+		expectStock(t, p.standby.batch(restock)[0], "100", true)
+		p.wait(2 * time.Hour)
+		expectStock(t, p.standby.batch(restock)[0], "200", false)
 	}
 }
 

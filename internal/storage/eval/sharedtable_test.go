@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -115,5 +116,44 @@ func TestAPageOfASharedTableHoldsAsMuchAsAnyOther(t *testing.T) {
 	r.runIn("m", command(put("{p}1", half), put("{p}2", half)))
 	if page := r.runIn("m", command(kv.Op{Kind: kv.Scan, Key: []byte("{p}"), Limit: 10})); len(page.Items) != 2 || page.More {
 		t.Errorf("the page has %d of the two keys that just fill it", len(page.Items))
+	}
+}
+
+func TestAScanOfASharedTablePastExpiredKeysShowsOneMoment(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	for first := 0; first < 5000; first += 100 {
+		var holds kv.Command
+		for i := range 100 {
+			holds.Ops = append(holds.Ops, putFor(fmt.Sprintf("{q}hold-%04d", first+i), "v", time.Second))
+		}
+		r.runIn("m", holds)
+	}
+	r.runIn("m", command(put("{q}waiting", "order")))
+	r.runIn("a", command(put("{q}secret", "v")))
+	r.wait(2 * time.Second)
+
+	scan := command(kv.Op{Kind: kv.Scan, Key: []byte("{q}"), Limit: 10})
+	var reached []string
+	for range 3 {
+		reached = append(reached, string(r.runIn("m", scan).Items[0].Key))
+		if len(reached) == 2 {
+			r.runIn("m", command(kv.Op{Kind: kv.Delete, Key: []byte("{q}waiting")}, put("{q}active", "order")))
+		}
+	}
+	if want := []string{"{q}hold-2047", "{q}hold-4094", "{q}active"}; !slices.Equal(reached, want) {
+		t.Errorf("the same scan, sent three times, reached %q; want %q", reached, want)
+	}
+}
+
+func TestAFailedAddQuotesTheKeyThatTheClientKnows(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	const key = `a"}b`
+	for value, code := range map[string]kv.Code{"text": kv.NotANumber, "9223372036854775807": kv.Overflow} {
+		add := command(put(key, value), kv.Op{Kind: kv.Add, Key: []byte(key), By: 1})
+		if got, want := r.runIn("m", add), r.runIn("", add); got.Code != code || got.Detail != want.Detail {
+			t.Errorf("a shared table answers %v: %s; want %s", got.Code, got.Detail, want.Detail)
+		}
 	}
 }

@@ -429,3 +429,19 @@ func TestALagLimitHoldsWhileARangesTimeIsSlowed(t *testing.T) {
 		t.Errorf("a write got %v, though another has waited for longer than the limit", result.Code)
 	}
 }
+
+func TestEveryAnswerToAWriteWaitsIfItsTableDoes(t *testing.T) {
+	r := newCopyRig(t)
+	r.assign(eval.Role{Epoch: 1, Revision: 1, Mode: eval.Home, WaitRemote: true}, standbyCopy)
+	first, repeat, refused := restock, restock, restock
+	r.leader.Begin(r.now)
+	for _, cmd := range []*kv.Command{&first, &repeat} {
+		_, err := r.leader.Run(cmd, cmd.Position(), false)
+		r.must(err)
+	}
+	result, err := r.leader.Refuse(&refused, refused.Position(), kv.Superseded)
+	r.must(err)
+	if expectStock(t, result, "100", true); !first.WaitRemote || !repeat.WaitRemote || !refused.WaitRemote {
+		t.Errorf("the first waits: %t, a repeat: %t, a repeat that is too late: %t", first.WaitRemote, repeat.WaitRemote, refused.WaitRemote)
+	}
+}
