@@ -11,7 +11,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/codec"
-	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -223,7 +222,7 @@ func TestNoScanBackupOrSalvageShowsTheRowsOfTheFeed(t *testing.T) {
 	if report, _ := control[eval.Report](r.copyRig, eval.Control{Step: &read}); report.Rows != 1 {
 		t.Errorf("a backup read %+v", report)
 	}
-	list := eval.ListKeys{Bounds: wholeCopy, BoundaryEntries: []fleet.BoundaryEntry{{Last: math.MaxUint64, At: kv.MaxTimestamp}}}
+	list := eval.ListKeys{Bounds: wholeCopy, Comparison: eval.Comparison{Retired: 1, Home: 1}}
 	if answer, _ := control[eval.KeyList](r.copyRig, eval.Control{ListKeys: &list}); len(answer.Keys) != 1 {
 		t.Errorf("a search for lost deletes compares %+v", answer.Keys)
 	}

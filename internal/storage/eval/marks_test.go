@@ -53,15 +53,6 @@ func TestTheFeedsOwnRowsRaiseNoMark(t *testing.T) {
 	}
 }
 
-func TestAComparisonListsNoRowOfTheFeed(t *testing.T) {
-	r := newFeedRig(t)
-	r.write("k", "v")
-	list := eval.ListKeys{Comparison: eval.Comparison{Retired: 1, Home: 1}, Bounds: wholeCopy}
-	if answer, _ := control[eval.KeyList](r.copyRig, eval.Control{ListKeys: &list}); len(answer.Keys) != 1 || r.hiddenRows() == 0 {
-		t.Errorf("beside %d rows of the feed, it lists %+v", r.hiddenRows(), answer.Keys)
-	}
-}
-
 func TestEntriesAndPagesOfJobsCarryTheirLastChange(t *testing.T) {
 	r, jobs := newCopyRig(t), keyspace.Whole(fleet.FirstSystemCopy)
 	r.state.Range.Bounds = jobs
