@@ -161,3 +161,14 @@ func TestASenderThatIsLostInMidChunkIsGivenUpAtOnce(t *testing.T) {
 		t.Errorf("the receiver waited for %v", w.now)
 	}
 }
+
+// The sender's range would otherwise wait for minutes before it gave up a move.
+func TestAnOfferThatWillNeverBeTakenIsAnsweredSo(t *testing.T) {
+	w := newWorld(t, fast)
+	defer w.close()
+	w.unwanted = true
+	w.sender.Send(w.fill(1, 1))
+	if w.runUntil(w.idle); len(w.finished) != 1 || !w.finished[0].Unwanted {
+		t.Errorf("the steps were %v, and %+v finished", w.sent, w.finished)
+	}
+}

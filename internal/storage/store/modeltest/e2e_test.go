@@ -13,12 +13,12 @@ import (
 
 // symptoms say how each mutant should show. Any other failure would only mean that it had broken something else.
 var symptoms = map[string]string{
-	"swept-live-key":    `a wrong answer|a wrong read of the expiry index`,
-	"stale-prefetch":    `a wrong answer|a wrong read: `,
-	"gap-in-filter":     `a wrong answer|a wrong read: \S+ is false`,
-	"id-run-not-stored": `a wrong answer|a wrong read`,
-	"stale-absence":     `a wrong answer|a wrong read`,
-	"id-not-in-filter":  `a wrong answer|a wrong read`,
+	"swept-live-key":        `a wrong answer|a wrong read of the expiry index`,
+	"stale-prefetch":        `a wrong answer|a wrong read: `,
+	"gap-in-filter":         `a wrong answer|a wrong read: \S+ is false`,
+	"lasting-id-not-sought": `a wrong answer|a wrong read`,
+	"stale-absence":         `a wrong answer|a wrong read`,
+	"id-not-in-filter":      `a wrong answer|a wrong read`,
 
 	"retry-file-deleted-early": `the store is corrupt: retry`,
 }
