@@ -35,6 +35,7 @@ type frozen struct {
 	export       *store.Export
 	size         uint64
 	since, until time.Duration
+	fetchedUntil time.Duration // A receiver counts as being at work until then, though it may be asking only other nodes.
 	offered      bool
 	users        int // Transfers and background work.
 }
@@ -158,7 +159,7 @@ func (s *Sender) keep(f *frozen) {
 	if now >= s.catchingUpTo {
 		s.extraLog = 0
 	}
-	f.until = now + keptFor
+	f.until, f.fetchedUntil = now+keptFor, now+stallLimit
 	s.catchingUpTo, s.extraLog = max(s.catchingUpTo, f.until+now-f.since), max(s.extraLog, f.size)
 }
 

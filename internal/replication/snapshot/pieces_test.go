@@ -312,3 +312,20 @@ func TestACopyInPiecesEndsIfNoSourceHasIt(t *testing.T) {
 		t.Errorf("the receiver kept the copy for %v", took)
 	}
 }
+
+// A leader gives up a learner that is getting no copy.
+func TestACopyInPiecesCountsAsBeingSentWhoeverSendsThem(t *testing.T) {
+	w := newTrio(t, chunkSize)
+	defer w.close()
+	w.run(func() bool { return w.count(Chunk) > 0 })
+	w.run(func() bool {
+		if !w.senders[1].IsSending(1) {
+			t.Fatalf("the leader has lost track of the copy after %d chunks", w.count(Chunk))
+		}
+		return len(w.installed) > 0
+	})
+	installedAt := w.now
+	if w.run(func() bool { return !w.senders[1].IsSending(1) }); w.now-installedAt > 2*stallLimit {
+		t.Errorf("it counted as being sent for another %v", w.now-installedAt)
+	}
+}

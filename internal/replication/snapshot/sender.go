@@ -101,7 +101,11 @@ func (s *Sender) NeedsLog() bool { return s.node.Now() < s.catchingUpTo }
 
 // IsSending reports whether a receiver has accepted a snapshot of a range, and has yet to install it.
 func (s *Sender) IsSending(id cell.RangeID) bool {
-	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Range == id && t.seq > 0 && !t.failed })
+	whole := func(t *outgoing) bool { return t.Range == id && t.seq > 0 && !t.failed }
+	inPieces := func(f *frozen) bool {
+		return f.export.State.Range.ID == id && s.node.Now() < min(f.fetchedUntil, f.until)
+	}
+	return slices.ContainsFunc(s.transfers, whole) || slices.ContainsFunc(s.frozen, inPieces)
 }
 
 // Lost gives up the transfers to a node whose connection has ended.
