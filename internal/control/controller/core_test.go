@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -277,5 +278,17 @@ func TestANewControllerDoesNotCallRangesStoppedBeforeItsNodesReport(t *testing.T
 	status = core.Status(w.now, true)
 	if !strings.Contains(status.Verdict, "is not serving") || !slices.ContainsFunc(status.Problems, claimsNoLeader) {
 		t.Errorf("after reports of no leaders: %s %+v", status.Verdict, status.Problems)
+	}
+}
+
+func TestAStatusTakesNoMemoryForTheNodeIDsThatWereSkipped(t *testing.T) {
+	m, _ := syntheticCell(3, 3)
+	m.Nodes = append(m.Nodes, cell.Node{ID: 1 << 28, Name: "late", Pool: cell.PoolBatch})
+	core := controller.NewCore(epoch, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	core.Status(epoch, true)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 1<<27 {
+		t.Errorf("a status of four nodes allocated %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }

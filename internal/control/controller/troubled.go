@@ -46,25 +46,18 @@ type reportState uint8
 
 const (
 	nodeTroubled    reportState = iota
-	nodeWell                    // It is live, and has reported disk space.
+	nodeWell                    // It is live, stays up, and has reported disk space.
 	nodeYetToReport             // It counts as live only because the controller is new.
 )
 
-// reportStates are indexed by node ID.
-type reportStates []reportState
+// reportStates leave out the nodes that are troubled.
+type reportStates map[cell.NodeID]reportState
 
-func (states reportStates) of(node cell.NodeID) reportState {
-	if int(node) >= len(states) {
-		return nodeTroubled
-	}
-	return states[node]
-}
-
-func (s *inspection) reportStates() (states reportStates) {
-	for _, n := range s.m.Nodes { // They are in order of ID.
-		states = append(states, make(reportStates, int(n.ID)+1-len(states))...)
+func (s *inspection) reportStates() reportStates {
+	states := make(reportStates, len(s.m.Nodes))
+	for _, n := range s.m.Nodes {
 		switch {
-		case !s.live(n.ID) || !s.roomy(n.ID):
+		case !s.live(n.ID) || !s.roomy(n.ID) || s.restarting(n.ID):
 		case s.reports[n.ID] == nil:
 			states[n.ID] = nodeYetToReport
 		default:
@@ -81,7 +74,7 @@ func (s *inspection) isWhole(r *placement.Range, states reportStates) (isLed boo
 	for _, member := range r.Replicas {
 		node := member.ID.Node()
 		holds := slices.ContainsFunc(holders, func(h holder) bool { return h.node == node && h.last == r.Bounds.Last })
-		if state := states.of(node); member.Role != cell.Voter || state == nodeTroubled || state == nodeWell && !holds {
+		if state := states[node]; member.Role != cell.Voter || state == nodeTroubled || state == nodeWell && !holds {
 			return false
 		}
 		isLed = isLed || node == r.Leader
@@ -92,7 +85,7 @@ func (s *inspection) isWhole(r *placement.Range, states reportStates) (isLed boo
 // isUnheard reports whether a range has several members, all of them voters that have yet to report, and no other copy.
 func (s *inspection) isUnheard(r *placement.Range, states reportStates) bool {
 	for _, member := range r.Replicas {
-		if member.Role != cell.Voter || states.of(member.ID.Node()) != nodeYetToReport {
+		if member.Role != cell.Voter || states[member.ID.Node()] != nodeYetToReport {
 			return false
 		}
 	}

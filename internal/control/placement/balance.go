@@ -64,7 +64,7 @@ func (b *board) evenReplicas(table []Range, movable func(*Range) bool, receives 
 // emptiest first. Suspects keep their place, so a pause changes no choice.
 func (b *board) emptiest(table keyspace.TableID) (nodes []*Node) {
 	for i := range b.Nodes {
-		if n := &b.Nodes[i]; n.Stores() && n.Health != Dead && !n.Failing && !n.DiskFull {
+		if n := &b.Nodes[i]; !n.mustBeReplaced() && !n.DiskFull {
 			nodes = append(nodes, n)
 		}
 	}

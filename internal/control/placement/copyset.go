@@ -142,6 +142,9 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 // isWorthSplitting reports whether a range has far more than one voter's share of its copyset's load. A split is never
 // undone, so once each voter could lead a range of the table, the load must have lasted.
 func (r *round) isWorthSplitting(rng *Range, set *copyset) bool {
+	if rng.LargeBacklog > 0 { // A split would copy it, at the worst time.
+		return false
+	}
 	total, siblings := 0, 0
 	for _, other := range set.ranges {
 		total += other.peakLoad()

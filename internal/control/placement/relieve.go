@@ -54,10 +54,9 @@ func (r *round) canRelieve(rng *Range, leaving *Node) bool {
 
 func (r *round) moveOff(rng *Range, leaving *Node) {
 	overdue := r.now.Sub(r.shortSince[leaving.ID]) >= r.policy.DeadAfter
-	held := func(n *Node) int { return r.replicas[holding{n.ID, rng.table()}] }
 	receives := func(n *Node) bool {
 		roomy := n.fits(rng, r.copying[n.ID]+2) // With no room to spare, it would be the next to need relief.
-		return r.receivesUnhurried(n) && roomy && (overdue || held(n)+2 <= held(leaving))
+		return r.receivesUnhurried(n) && roomy && (overdue || r.evensOut(rng, leaving.ID, n.ID))
 	}
 	voters := rng.voters()
 	if to := r.complete(rng.table(), without(voters, leaving.ID), len(voters), receives); to != nil {

@@ -76,7 +76,7 @@ func (r *round) needOf(rng *Range) need {
 	for _, replica := range rng.Replicas {
 		node := r.node(replica.ID.Node())
 		n.margin += oneIf(node.Health.Live())
-		if node.Health == Dead || node.Failing || !node.Stores() {
+		if node.mustBeReplaced() {
 			n.leaving = append(n.leaving, node)
 		}
 	}

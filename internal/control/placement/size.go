@@ -38,7 +38,7 @@ func (r *round) needsSplitToFit(rng *Range) bool {
 	}
 	return slices.ContainsFunc(rng.Replicas, func(replica cell.Replica) bool {
 		n := r.node(replica.ID.Node())
-		if n.Health != Dead && n.Stores() {
+		if !n.mustBeReplaced() {
 			return n.declined(rng) && smallRange < n.Room && n.Room <= 2*rng.Bytes
 		}
 		staying := without(rng.voters(), n.ID)

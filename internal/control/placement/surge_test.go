@@ -67,3 +67,16 @@ func TestRefusalsInOneCopysetRelieveTheBusyLeadersOfTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeSplitsNoRangeWithALargeBacklog(t *testing.T) {
+	for _, backlog := range []uint64{0, 2 << 30} {
+		v, whole := viewOf([]int{0, 1, 2}), keyspace.Whole(1)
+		v.Ranges = []placement.Range{{
+			Range: cell.NewRange(2, whole, []cell.NodeID{1, 2, 3}), Leader: 1,
+			RecentLoad: 100_000, HasRecentLoad: true, LoadMiddle: whole.Middle(), LargeBacklog: backlog,
+		}}
+		if wantsSplit := placement.NewPlanner(placement.Policy{}).Plan(time.Time{}, v).NeedsIDs; wantsSplit != (backlog == 0) {
+			t.Errorf("with a backlog of %d bytes, a split is wanted: %v", backlog, wantsSplit)
+		}
+	}
+}

@@ -73,6 +73,9 @@ type Node struct {
 // Stores reports whether the node is meant to hold replicas.
 func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining }
 
+// mustBeReplaced reports whether the node's replicas are to be rebuilt elsewhere.
+func (n *Node) mustBeReplaced() bool { return n.Health == Dead || n.Failing || !n.Stores() }
+
 // usable reports whether the node can hold a new replica, now or once it is back.
 func (n *Node) usable() bool { return n.Stores() && !n.DiskFull }
 
@@ -94,7 +97,7 @@ func (n *Node) mayLead() bool { return n.available() && !n.WrongClock && !n.Sick
 
 // worthFilling reports whether a copy that the node has begun to receive should go on.
 func (n *Node) worthFilling(r *Range) bool {
-	return n.Stores() && n.Health != Dead && !n.Failing && !n.DiskFull && !n.declined(r)
+	return !n.mustBeReplaced() && !n.DiskFull && !n.declined(r)
 }
 
 // A Range is a range and its condition.
