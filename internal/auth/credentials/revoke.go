@@ -86,15 +86,18 @@ func (w *Manager) withUnknownCells(unreached []string) []string {
 }
 
 // checkLasting fails a revocation that a restart could undo, or that can neither reach the other cells nor name them.
-func (w *Manager) checkLasting() error {
+func (w *Manager) checkLasting() error { return w.checkChangeLasts(codeUnconfirmed, "revocation") }
+
+// checkChangeLasts is checkLasting for any change of the keyring.
+func (w *Manager) checkChangeLasts(code, change string) error {
 	if err := w.ring.save(); err != nil {
-		return adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "the revocation is in force, but %s cannot save it, so a restart could undo it: %v", w.cfg.Node, err).
+		return adminapi.Errorf(adminapi.Unknown, code, "the %s is in force, but %s cannot save it, so a restart could undo it: %v", change, w.cfg.Node, err).
 			Advise("Run the command again with the --addr of another node, or once that disk takes writes.")
 	}
 	if !w.fleet.Circle().CellsUnknown {
 		return nil
 	}
-	return adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "%s has stored the revocation, but does not know the fleet's cells, and so has told none", w.cfg.Node).
+	return adminapi.Errorf(adminapi.Unknown, code, "%s has stored the %s, but does not know the fleet's cells, and so has told none", w.cfg.Node, change).
 		Advise("Run the command again with the --addr of a node in a cell that is serving.")
 }
 

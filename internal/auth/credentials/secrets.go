@@ -150,7 +150,7 @@ func (w *Manager) changeSecret(ctx context.Context, name string, change func(*ac
 	if err != nil {
 		return adminapi.SecretChange{}, err
 	}
-	return adminapi.SecretChange{Secret: describeSecret(secret), Unreached: w.announce(ctx, news)}, nil
+	return adminapi.SecretChange{Secret: describeSecret(secret), Unreached: w.announce(ctx, news)}, w.checkChangeLasts("secret_unconfirmed", "change")
 }
 
 func (w *Manager) listSecrets(context.Context, adminapi.None) ([]adminapi.Secret, error) {
