@@ -78,10 +78,7 @@ func TestTasksRunInImages(t *testing.T) {
 	sh.withStdin("shop:wrong").ok("secret", "put", "wrong", "--job=shop")
 	shop := fmt.Sprintf("image: '%s', image_login: login", r.ref("v1"))
 	if os.Geteuid() != 0 || !sandbox.CanMakePIDNamespace() {
-		sh.withStdin("{name: shop, "+shop+"}").ok("job", "run", "-")
-		sh.eventually("the status says what the nodes lack", func() bool {
-			return strings.Contains(sh.text("job", "status", "shop").exits(0).stdout, "the node must be root")
-		})
+		sh.failsBecause("shop", shop, "the node must be root")
 		sh.runsAndPrints("plain", "command: echo still works", "still works")
 		return
 	}

@@ -65,7 +65,7 @@ func (r *run) fetchImage(ctx context.Context, spec job.Template) (err error) {
 // contain changes a plan to run in the image. A job's command replaces the image's entry point, and its arguments too.
 func (r *run) contain(plan *supervisor.Plan) {
 	config := r.image.Config
-	plan.Container = &container.Spec{Runtime: r.runtime, Layers: r.image.Layers, WorkingDir: config.WorkingDir, SecretsDir: r.record.SecretsDir}
+	plan.Container = &container.Spec{Runtime: r.runtime, Layers: r.image.Layers, WorkingDir: config.WorkingDir}
 	if len(plan.Sandbox.Command) == 0 {
 		plan.Sandbox.Command = slices.Concat(config.Entrypoint, config.Cmd)
 	}

@@ -154,13 +154,12 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 	s := r.site
 	plan := supervisor.Plan{
 		Sandbox: sandbox.Spec{
-			Command: order.Spec.Command, Env: r.environment(order, token), Dir: filepath.Join(dir, workDir),
+			Command: order.Spec.Command, Env: r.environment(order, token), Dir: filepath.Join(dir, workDir), SecretsDir: r.record.SecretsDir,
 			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
 		},
 		Group:      r.group(),
 		Limits:     r.limits(),
 		OutputSize: int64(s.OutputSize),
-		SecretsDir: r.record.SecretsDir,
 	}
 	if r.image != nil {
 		r.contain(&plan)

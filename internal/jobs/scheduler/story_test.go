@@ -88,6 +88,7 @@ var machineFaults = map[string]func(*machine){
 	"fill":      func(m *machine) { m.fitness.Problem = "its disk is full" },
 	"hang":      func(m *machine) { m.hung = true },
 	"hang-disk": func(m *machine) { m.fitness.DiskHangs = true },
+	"no-images": func(m *machine) { m.fitness.NoImages = "crun is not installed" },
 	"drain": func(m *machine) {
 		members := *m.members
 		members.Nodes = slices.Clone(members.Nodes)

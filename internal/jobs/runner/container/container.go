@@ -49,7 +49,6 @@ type Spec struct {
 	Runtime    string   // Its path.
 	Layers     []string // The top one first.
 	WorkingDir string
-	SecretsDir string // It is seen at the same path, if it is set.
 }
 
 // Start is sandbox.Start for a container. The sandbox.Spec must have a user and a PID namespace.

@@ -42,7 +42,7 @@ func mounts(c Spec, task sandbox.Spec) []specs.Mount {
 		own("tmpfs", "/dev/shm", "nodev", "mode=1777", "size=64m"),
 		shared(path.Join(task.Dir, HomeDir), Home, "rw"),
 	}
-	for _, file := range []string{"/etc/hosts", "/etc/resolv.conf", c.SecretsDir} { // It has the machine's network.
+	for _, file := range []string{"/etc/hosts", "/etc/resolv.conf", task.SecretsDir} { // It has the machine's network.
 		if _, err := os.Stat(file); err == nil {
 			all = append(all, shared(file, file, "ro"))
 		}

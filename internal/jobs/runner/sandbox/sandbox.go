@@ -34,6 +34,9 @@ type Spec struct {
 	User *User
 	Hide []string // Files that User must not read, whatever their mode.
 
+	// SecretsDir, if set, is a folder in the machine's /dev/shm, which the task sees at the same path.
+	SecretsDir string
+
 	// Threads limits the processes and threads of the task's user. Zero is no limit.
 	Threads int
 

@@ -31,7 +31,7 @@ func ownSharedMemory(spec Spec) error {
 		}
 	}
 	if shared, ok := coverable(sharedMemoryFolder, spec.Dir); ok {
-		if err := unix.Mount("cellstone", shared, "tmpfs", flags, fmt.Sprint("mode=1777,size=", spec.Memory)); err != nil {
+		if err := cover(shared, fmt.Sprint("mode=1777,size=", spec.Memory), spec.SecretsDir); err != nil {
 			return fmt.Errorf("cannot give the task its own %s: %w", sharedMemoryFolder, err)
 		}
 	}

@@ -73,7 +73,7 @@ func openPath(spec Spec) error {
 	if barrier == "" {
 		return nil
 	}
-	if err := tunnel(barrier, spec.Dir); err != nil {
+	if err := cover(barrier, "mode=711,size=64k", spec.Dir); err != nil {
 		return fmt.Errorf("cannot mount the work folder: %w", err)
 	}
 	return nil
@@ -91,17 +91,22 @@ func firstBarrier(u *User, dir string) (barrier string) {
 	return barrier
 }
 
-func tunnel(barrier, dir string) error {
-	work, err := os.Open(dir)
+// cover mounts a tmpfs over a folder. It rebuilds on that the path to one folder below, unless kept is empty.
+func cover(folder, options, kept string) error {
+	mount := func() error { return unix.Mount("cellstone", folder, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, options) }
+	if kept == "" {
+		return mount()
+	}
+	below, err := os.Open(kept)
 	if err != nil {
 		return err
 	}
-	defer work.Close()
-	if err := unix.Mount("cellstone", barrier, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=711,size=64k"); err != nil {
+	defer below.Close()
+	if err := mount(); err != nil {
 		return err
 	}
 	defer unix.Umask(unix.Umask(0))
-	return cmp.Or(os.MkdirAll(dir, 0o711), unix.Mount(fmt.Sprint("/proc/self/fd/", work.Fd()), dir, "", unix.MS_BIND, ""))
+	return cmp.Or(os.MkdirAll(kept, 0o711), unix.Mount(fmt.Sprint("/proc/self/fd/", below.Fd()), kept, "", unix.MS_BIND, ""))
 }
 
 // temporaryFolders are where any user may leave files.

@@ -46,7 +46,7 @@ func guard(p post) Exit {
 		plan.Sandbox.User.FreeSharedMemory()
 	}
 	plan.Group.Remove()
-	os.RemoveAll(plan.SecretsDir)
+	os.RemoveAll(plan.Sandbox.SecretsDir) // There may be no node by now.
 	return exit
 }
 

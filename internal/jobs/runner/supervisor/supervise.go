@@ -40,8 +40,7 @@ type Plan struct {
 	Limits     cgroup.Limits
 	OutputSize int64
 
-	Container  *container.Spec // Nil for a plain task.
-	SecretsDir string          // It is deleted when the task ends, even if there is no node by then.
+	Container *container.Spec // Nil for a plain task.
 }
 
 func (p Plan) start(stdout, stderr *os.File) (pid int, err error) {

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// failEarly updates a service while its last task is down, which is therefore replaced first, and then keeps failing.
+func failEarly(t *testing.T, updater string) *part {
+	r, req := newRig(3, largeNode), specOf("shop", cell.PoolBatch, 3)
+	req.Spec.Kind, req.Spec.Update.Parallel, req.Spec.Delegation.TokenHash = job.Service, 1, "first"
+	r.shard.Submit(req)
+	p := r.shard.parts["shop"]
+	var tasks []adminapi.TaskStatus
+	for i := range 3 {
+		tasks = append(tasks, adminapi.TaskStatus{Index: i, Version: p.versions[0].digest, Runs: 1, Healthy: i < 2, HealthyFor: 60_000})
+	}
+	req.Spec.Command, req.Spec.Delegation.TokenHash = job.Command{"v2"}, updater
+	r.shard.Submit(req)
+	if r.shard.Roll("shop", tasks); p.Updated != 0 || len(p.Early) != 1 {
+		t.Fatalf("the update has reached the tasks below %d, and %v", p.Updated, p.Early)
+	}
+	tasks[2].Version, tasks[2].FailedStarts = p.versions[0].digest, maxFailedStarts
+	r.shard.Roll("shop", tasks)
+	r.shard.Roll("shop", tasks)
+	return p
+}
+
+func TestATaskThatWasReplacedBeforeItsTurnRollsAnUpdateBack(t *testing.T) {
+	p := failEarly(t, "first")
+	for i := range 3 {
+		if command := p.versionFor(i).Command; p.RolledBack == "" || command[0] == "v2" {
+			t.Errorf("task %d is to run %v, and the rollback is %q", i, command, p.RolledBack)
+		}
+	}
+}
+
+func TestNoRollbackGivesAServiceBackToAnotherToken(t *testing.T) {
+	if p := failEarly(t, "second"); p.RolledBack != "" || p.Spec.Delegation.TokenHash != "second" {
+		t.Errorf("the service is the token %s's, and the rollback is %q", p.Spec.Delegation.TokenHash, p.RolledBack)
+	}
+}
