@@ -12,7 +12,14 @@ func TestPinnedFormats(t *testing.T) {
 	f := golden.New(t)
 	defer f.Check()
 	effects := golden.Full[Effects]()
-	effects.Meta.Window.Slot = Slots - 1
+	window := &effects.Meta.Window
+	window.Slot, window.OwnIDSlot = Slots-1, Slots-2
+	for slot := range window.Bytes {
+		window.Bytes[slot] %= worthAnEntry
+	}
+	effects.Meta.Span.Backfill.Done = false
+	effects.Retries[0].Lasting = false // Its ID is dated.
+	effects.Retries = append(effects.Retries, Retry{Position: 1, ID: kv.RequestID{Session: 2, Seq: 3}, Record: []byte("own"), Lasting: true})
 	golden.Sample(f, "effects", effects, golden.Appending(AppendEffects), func(b []byte) (e Effects, err error) {
 		err = e.Parse(b)
 		return e, err

@@ -29,7 +29,8 @@ func TestEachSpanFlagHasItsOwnNumber(t *testing.T) {
 
 func TestASpanWithEveryFlagIsReadBack(t *testing.T) {
 	span := golden.Full[Span]()
-	span.Role.Mode = Home
+	span.Role.Mode, span.Backfill.Done = Home, false
+	span.Replaced.Tail.Runs[0].FirstWrite = 0 // The first run has none.
 	if lacking := spanBits &^ (modeBits | withFormat6Figure | withFormat6Reporters | span.flags()); lacking != 0 {
 		t.Errorf("a span with every field set lacks the flags %#x", lacking)
 	}
