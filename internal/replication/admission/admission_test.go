@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -207,11 +206,8 @@ func (m *model) floodAtFiveTimesCapacity(t *testing.T, f *flow) {
 	}
 }
 
-// Its habit gave the range batches of over a thousand. A flood takes that habit, and a patient window ends at patientBatch.
+// Its habit gave the range batches of over a thousand. A flood takes that habit, so a patient window must be able to grow as large.
 func TestAFloodedNodeWithFastCoresCompletesWhatItCouldBefore(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1893", Symptom: `it completed only`}) {
-		return
-	}
 	f := new(flow)
 	m := sharedCores(f)
 	m.speed = 4 * capacity

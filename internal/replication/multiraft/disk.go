@@ -95,7 +95,7 @@ func (d *disk) behindSince() time.Duration {
 // pressedSince returns when the spill under way began, if the write buffers are filling up behind it. Otherwise it returns
 // replica.Never: a large spill writes a file, which may take a slow disk seconds, and delays nobody.
 func (d *disk) pressedSince() time.Duration {
-	if d.store.Fullness() < store.Pressed {
+	if d.spilling == replica.Never || d.store.Fullness() < store.Pressed {
 		return replica.Never
 	}
 	return d.spilling

@@ -82,7 +82,7 @@ func (n *loneNode) run(event func()) {
 func (n *loneNode) confirm(m *cell.Map) {
 	n.run(func() {
 		n.host.Learn(m)
-		n.host.Confirm(m)
+		n.host.Confirm(m, m.PlacedOn(1))
 	})
 }
 
