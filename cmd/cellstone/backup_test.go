@@ -280,7 +280,7 @@ func TestOfTwoRestoresThatFoundTheFleetEmptyOnlyOneGoesAhead(t *testing.T) {
 	}
 	sh.ok("delete", "stock")
 
-	late, err := backup.Plan(t.Context(), fleet, monday, backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+	late, err := backup.Plan(t.Context(), fleet, backup.Folder(monday), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
 	sh.must(err)
 	sh.ok("backup", "restore", tuesday)
 	if err := late.Run(t.Context()); codeOf(err) != "restore_overtaken" {
@@ -309,7 +309,7 @@ func TestARunThatOutlastsItsRestoreUndoesNoDelete(t *testing.T) {
 			sh.ok("delete", "order").has(`{"found": true}`)
 		}
 	})
-	first, err := backup.Plan(t.Context(), slow, dir, backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+	first, err := backup.Plan(t.Context(), slow, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
 	sh.must(err)
 	if err := first.Run(t.Context()); codeOf(err) != "restore_overtaken" {
 		t.Errorf("the first run ended in %v", err)
