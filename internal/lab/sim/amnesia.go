@@ -62,7 +62,7 @@ func (m *machine) hasRepaid() bool {
 			return false
 		}
 	}
-	return m.up() && m.site.ranges.findAbsorbed(held) == 0
+	return m.up()
 }
 
 // replicas polls the node from outside.

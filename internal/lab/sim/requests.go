@@ -110,7 +110,7 @@ func (cs *clients) prove(r *request, m *machine) {
 	committed := func(g cell.Range) bool {
 		return g.Generation >= r.since && g.Bounds.Contains(r.Command.Table, r.position) && g.HasQuorum(synced)
 	}
-	majority := slices.ContainsFunc(slices.Concat(s.ranges.all, s.ranges.absorbed), func(h *history) bool { return slices.ContainsFunc(h.generations, committed) })
+	majority := slices.ContainsFunc(s.ranges.all, func(h *history) bool { return slices.ContainsFunc(h.generations, committed) })
 	spread := slices.ContainsFunc(r.syncedOn, func(node cell.NodeID) bool { return s.machine(node).domain != s.machine(r.syncedOn[0]).domain })
 	if !majority || !spread {
 		s.failf("%v answered %s when it was synced only on the nodes %v", m, cellcheck.DescribeCommand(&r.Command), r.syncedOn)
