@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,9 +36,6 @@ const (
 	uncheckedCopies     state = "replaced standbys that have yet to be checked"
 	wholeCopies         state = "copies of spans that were given up"
 	checkpoints         state = "checkpoints"
-	lastingRecords      state = "lasting retry records in a store's files"
-	homesBelowMark      state = "homes that a mark has closed"
-	homesWithGaps       state = "homes that know of a gap in their writes"
 )
 
 // inspect counts the states in a fleet's folder. It works on a copy, since to open a store changes it.
@@ -73,21 +69,13 @@ func inspectNode(found map[state]int, folder string) {
 				found[storedRows]++
 			}
 		}
-		countLasting(found, s, replica)
-		meta := replica.Meta
 		own, _ := replica.Range.ReplicaOn(nodeID(folder))
 		log := logs.Attach(replica.Range.ID, own.ID, raftlog.Position{Term: replica.Term, Index: replica.Index})
 		for index := replica.Index + 1; index <= log.Last().Index; index++ {
 			const kindEffects = 1
 			if entry := must(log.Entries(index, index+1, math.MaxUint64))[0]; entry.GetType() == raftpb.EntryNormal && bytes.HasPrefix(entry.Data, []byte{kindEffects}) {
-				meta = apply(found, rows, entry.Data[1:])
+				apply(found, rows, entry.Data[1:])
 			}
-		}
-		if meta.Span.BelowMark {
-			found[homesBelowMark]++
-		}
-		if !reflect.ValueOf(meta.Span.Gaps).IsZero() {
-			found[homesWithGaps]++
 		}
 		for key, row := range rows {
 			countRow(found, key, row)
@@ -95,7 +83,7 @@ func inspectNode(found map[state]int, folder string) {
 	}
 }
 
-func apply(found map[state]int, rows map[string]eval.Row, entry []byte) eval.Meta {
+func apply(found map[state]int, rows map[string]eval.Row, entry []byte) {
 	var effects eval.Effects
 	check(effects.Parse(entry))
 	for _, change := range effects.Changes {
@@ -107,17 +95,6 @@ func apply(found map[state]int, rows map[string]eval.Row, entry []byte) eval.Met
 		}
 		if effects.Ship && string(change.Row.Value) == "uncopied" {
 			found[backlogEntries]++
-		}
-	}
-	return effects.Meta
-}
-
-func countLasting(found map[state]int, s *store.Store, replica store.State) {
-	var all eval.Effects
-	must(s.Dump(replica.Range.Bounds, nil, math.MaxInt, &all))
-	for _, retry := range all.Retries {
-		if retry.Lasting {
-			found[lastingRecords]++
 		}
 	}
 }

@@ -40,15 +40,6 @@ var scenarios = map[string]struct {
 	"8ccf7e51/unchecked":   {17, uncheckedStandby},
 	"8ccf7e51/given-up":    {18, forgottenCell},
 	"8ccf7e51/successor":   {19, restoredSuccessor},
-
-	"8defe093/cell":        {21, loneCell},
-	"8defe093/fleet":       {22, busyFleet},
-	"8defe093/lost-cell":   {23, lostCell},
-	"8defe093/checkpoints": {24, trustedCell},
-	"8defe093/adopted":     {25, adoptedCell},
-	"8defe093/given-up":    {26, forgottenCell},
-	"8defe093/own-ids":     {27, oldOwnIDs},
-	"8defe093/below-mark":  {28, homeBelowItsMark},
 }
 
 func main() {

@@ -60,29 +60,7 @@ func adoptedCell(r *recorder) {
 	r.record("a key whose delete the home lost", "value version", "get %s", deleted)
 	r.expectListed("what an adopted home lost", "cell salvage west-1", object{"key": changed, "value": "lost"}, object{"key": deleted, "deleted": true})
 	r.await(r.fixture.Checks...)
-	states := []state{copiesAhead}
-	if r.commit != "8ccf7e51" {
-		states = append(states, homesWithGaps)
-	}
-	r.save("adopted", states...)
-}
-
-// homeBelowItsMark is a fleet in which east-1 went back, and only the directory's mark shows that a span has lost a write.
-func homeBelowItsMark(r *recorder) {
-	r.up("--cells 2 --nodes 3 --batch 0" + nodeFlags + "--node-flag=--no-disk-reserve")
-	r.do("table create scratch --no-standby")
-	key := r.keyIn("east-1", "scratch", "lost")
-	r.do("put %s old --table scratch", key)
-	r.do("dev save-disk east-1")
-	r.do("put %s lost --table scratch", key)
-	time.Sleep(20 * time.Second) // For the mark to reach the directory.
-	r.do("dev kill east-1")
-	r.do("dev restore-disk east-1")
-	r.do("dev restart east-1")
-	time.Sleep(20 * time.Second) // For the home to be told of it.
-	r.expect(now("a home that has lost a write stays closed", 3, object{}, command("get %s --table scratch --timeout 20s", key)))
-	r.await(r.fixture.Checks...)
-	r.save("below-mark", homesBelowMark)
+	r.save("adopted", copiesAhead)
 }
 
 // restoredSuccessor is a fleet that failed east-1 over. A new home then went back, and was adopted without a write from

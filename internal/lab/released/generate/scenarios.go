@@ -44,23 +44,6 @@ func loneCell(r *recorder) {
 	r.save("cell", storedRows, unappliedEntries)
 }
 
-// oldOwnIDs is a cell whose callers' own request IDs have outlived the retry window, so only their lasting records are left.
-func oldOwnIDs(r *recorder) {
-	const window = 10 * time.Second
-	r.up(fmt.Sprint("--cells 1 --nodes 3 --batch 0 --node-flag=--log-size=1MiB --node-flag=--retry-window=", window))
-	for tag := range tags {
-		r.record("a repeated request", "applied value version", "add {t%d}sold --by=3 --request-id order-%[1]d", tag)
-	}
-	for began := time.Now(); time.Since(began) < 3*window; time.Sleep(time.Second) {
-		for tag := range tags {
-			r.do("add {t%d}sold --by=1", tag)
-		}
-	}
-	r.turnLogsOver("east-1")
-	r.recordKeys(keyFields, "default")
-	r.save("own-ids", lastingRecords)
-}
-
 // busyFleet has been through a failover and a restore, of which nothing has been salvaged. It is killed while its directory
 // is down and its cells are cut off from each other.
 func busyFleet(r *recorder) {
