@@ -49,6 +49,7 @@ func newActorLoop(p *process, config *multiraft.Config) *actorLoop {
 		HasCellTime:      p.cellTime.Known,
 		SavedMap:         p.machine.drive.fleetMap,
 		Headroom:         d.headroom,
+		Unfinished:       true,
 	}
 	hurry := func() { d.post(func() { d.actorHost.Hurry(nil) }) }
 	d.actorHost, d.receivers = actorhost.New(actors), actorhost.NewReceivers(actors, hurry)
