@@ -49,7 +49,7 @@ var Bugs = []Bug{
 		Story: "retry records never reach the store, so a retry is applied again",
 		edits: []edit{{
 			file: "internal/storage/store/buffer.go",
-			old:  "b.retries.add(item{e.Retries[i].Position, number, offsets[i]})\n\t\tb.byID.add(hash)",
+			old:  "b.retries.add(item{e.Retries[i].Position, number, offsets[i] | uint32(codec.Flag(e.Retries[i].Lasting, itemLasting))})\n\t\tb.byID.add(hash)",
 			new:  "_, _ = offsets, hash",
 		}},
 	},
@@ -263,7 +263,7 @@ var Bugs = []Bug{
 		Name:      "stale-page",
 		Story:     "a page of a backfill overwrites the rows that the stream has changed since it was read",
 		Backfills: true,
-		edits:     []edit{{file: "internal/storage/eval/backfill.go", old: "_, page.Changes[i].Superseded =", new: "_ ="}},
+		edits:     []edit{{file: "internal/storage/eval/backfill.go", old: "return k.changed[keyOfChange(&c)] != 0", new: "return false"}},
 	},
 	{
 		Name:      "early-page",

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -15,10 +14,7 @@ func TestStoryACellWithADeadDomainStandsByAfterAFailover(t *testing.T) {
 	standByWithADeadDomain(t, func(*scene, *machine) {})
 }
 
-func TestAStandbyWithTwoVotersOutlivesTheLossOfADisk(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-4451", Symptom: `every standby had three voters`}) {
-		return
-	}
+func TestStoryAStandbyBesideADeadDomainOutlivesTheLossOfADisk(t *testing.T) {
 	standByWithADeadDomain(t, func(sc *scene, voter *machine) {
 		sc.wait(2 * time.Second)
 		voter.wipe()
@@ -27,7 +23,7 @@ func TestAStandbyWithTwoVotersOutlivesTheLossOfADisk(t *testing.T) {
 	})
 }
 
-// standByWithADeadDomain calls meanwhile with one of the two voters of the new standbys, before the third domain returns.
+// standByWithADeadDomain calls meanwhile with one of the two live voters of the new standbys, before the third domain returns.
 func standByWithADeadDomain(t *testing.T, meanwhile func(sc *scene, voter *machine)) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
