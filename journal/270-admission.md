@@ -35,12 +35,6 @@ range's rate of bytes. We chose a fixed law over a feedback loop because layers 
 settles on any disk, with any number of ranges. A leader obeys its own strain or a majority's, never one follower's.
 
 ## Still wrong
-<<<<<<< HEAD
 The figures are in [5780](5780-measurements-that-newer-ones-replaced.md#overload-and-stampedes). What is admitted waits 130 to 160 ms at p99, and bystanders
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-The figures are in [docs/performance.md](../docs/performance.md#overload). What is admitted waits 130 to 160 ms at p99, and bystanders
-=======
-The figures are in [4350](4350-earlier-measurements.md#overload). What is admitted waits 130 to 160 ms at p99, and bystanders
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 of a greedy table lose a third of their requests. We think that equal batch sizes are not equal shares once the processor is the limit,
 but have not shown it.

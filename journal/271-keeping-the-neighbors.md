@@ -71,13 +71,7 @@ p99 against it would have given a lower figure, and easier targets. It reports b
 
 ## Still wrong
 
-<<<<<<< HEAD
 [The figures](5780-measurements-that-newer-ones-replaced.md#overload-and-stampedes) have the misses.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-[The figures](../docs/performance.md#overload) have the misses.
-=======
-[The figures](4350-earlier-measurements.md#overload) have the misses.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 - p99. On so few cores a compaction takes a third of the time, and Go gives the host no priority over it.
 - A surge's first second is the worst of it. Its backlog is in the sockets, where no queue sees it.

@@ -1,13 +1,7 @@
 # Stalls at the new rate
 
 Thirty nodes hold ten times what they did (301), so the failover drills now run at 31,000 writes/s, and keep 23 of the machine's 32 cores
-<<<<<<< HEAD
 busy. The medians hardly moved. The worst rounds did, to as much as 2 s; [the table](5780-measurements-that-newer-ones-replaced.md#elections) has every run.
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-busy. The medians hardly moved. The worst rounds did, to as much as 2 s; [the table](../docs/performance.md#elections) has every run.
-=======
-busy. The medians hardly moved. The worst rounds did, to as much as 2 s; [the table](4350-earlier-measurements.md#elections) has every run.
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
 
 ## What we know
 - Two runs in which nodes logged their own lateness had no round over 219 ms, and next to no lateness but the pauses themselves.

@@ -138,7 +138,7 @@ One run each, at `ea94d2e`, with the top rate taken as 125,000.
 | `streams`, at 31,700 writes/s | 1.19 times the CPU. At this rate wake-ups are most of it, so that says little. | 2.2 |
 | `failover`: three nodes at 84,000 writes/s | Stalls of **175** ms for a kill, and 193 for a pause. etcd, at 6,000 and with its default timers: 950 and 1,249. | 150 and 300 |
 
-![A leader is killed, and paused](../docs/failover.svg)
+![A leader is killed, and paused](5780-failover.svg)
 
 The journal has the runs made while tuning, from [300](300-the-store-again.md) on, and [306](306-the-cases-at-full-size.md) has earlier runs of these cases.
 

@@ -33,7 +33,15 @@ Redis `INCR`s beside `GET`s on one tag ran at 13,000 to 24,400 a second at 155ce
 
 ## At the end
 
-8ccf7e51 and ceb1c7d0 took turns, with that load for 40 s and then that drill, three times. [The manual](../docs/performance.md#beside-the-last-release) has each run.
+8ccf7e51 and ceb1c7d0 took turns, with that load for 40 s and then that drill, three times.
+
+| In each run | Target |
+| --- | --- | --- |
+| Writes/s held, with as many reads | **82,598; 94,055; 88,559** | 120,000 |
+| Writes per core-second | 11,041; 11,986; 11,730 | |
+| Stall at one kill, ms | 15; 16; 12 | 50 |
+| Stall at one pause, ms | 73; 77; 78 | 120 |
+
 
 - The median of writes per core-second went from 12,131 to 12,898. We did no work on speed, and do not claim a gain.
 - The longer stall with no fault did not come back: 20 and 22 ms against 22 and 21, in the two runs in which the host had cores to spare. Those runs include [the change to the event loop](5804-a-stalled-leader-showed-an-expired-key.md).

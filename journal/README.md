@@ -528,7 +528,93 @@ These entries are about the tests and the costs.
 | [3190](3190-a-review-of-the-replaced-tests.md) | An independent review of the tests that were replaced |
 | [3200](3200-an-independent-check-of-the-rules-for-restores.md) | An independent check of the rules for restores |
 | [3210](3210-standard-names.md) | Standard names in place of private words |
-<<<<<<< HEAD
+| [3220](3220-stories-that-passed-by-luck.md) | Stories that passed by the luck of their seed |
+| [3230](3230-listing-a-whole-table.md) | Listing, exporting and importing a whole table |
+| [3300](3300-paced-rounds.md) | Paced rounds |
+| [3301](3301-the-loop-serves-its-sockets.md) | The event loop serves its sockets |
+| [3302](3302-bystanders-of-a-flood.md) | The bystanders of a flood |
+| [3350](3350-one-range-and-one-leader-for-each-copyset.md) | One range and one leader for each copyset |
+| [3351](3351-copying-a-large-range-in-pieces.md) | Copying a large range in pieces |
+| [3352](3352-ranges-that-merge.md) | Ranges that merge, and why real cells do not yet |
+| [3400](3400-retry-records-in-files.md) | Retry records go in files, and their index stays in Pebble |
+| [3401](3401-filters-that-survive-a-restart.md) | Filters that survive a restart |
+| [3402](3402-what-a-write-costs-the-store.md) | What a write costs the store, and why Pebble is not fed in bulk |
+| [3403](3403-checking-a-large-range-in-pieces.md) | A large range is checked a piece at a time |
+| [3450](3450-a-backfill-by-the-standbys-own-leaders.md) | A backfill by the standby's own leaders |
+| [3451](3451-nodes-of-the-home-watch-quiet-ranges.md) | Nodes of the home watch the quiet ranges |
+| [3452](3452-workers-carry-a-large-span.md) | Workers carry a large span |
+| [3500](3500-leases-wait-for-no-stream-and-no-map.md) | Leases wait for no stream and no map |
+| [3501](3501-the-map-as-changes.md) | The fleet's map is sent and stored as changes |
+| [3502](3502-tables-that-share-ranges.md) | Tables that share ranges |
+| [3503](3503-twenty-seven-real-cells.md) | Twenty-seven real cells: new tables under load, and the cost of idling |
+| [3550](3550-liveness-apart-from-the-controllers-work.md) | Liveness apart from the controller's work |
+| [3551](3551-reports-carry-changes.md) | Reports carry changes |
+| [3552](3552-routes-on-demand.md) | Routes on demand, and a crowd of new clients |
+| [3553](3553-what-a-call-costs-in-each-protocol.md) | What a call costs in each protocol |
+| [3600](3600-carts-in-every-protocol.md) | Carts in every protocol |
+| [3630](3630-an-inventory-in-one-cell.md) | An inventory in a fleet of one cell |
+| [3631](3631-reopening-a-shard-by-itself.md) | Reopening a shard by itself |
+| [3632](3632-a-standing-order-to-fail-over.md) | A standing order to fail over |
+| [3633](3633-a-failover-does-not-wait-twice.md) | A failover does not wait twice for a lease |
+| [3670](3670-checking-and-repairing-an-inventory.md) | Checking and repairing an inventory |
+| [3671](3671-carts-under-every-fault.md) | Carts under every fault |
+| [3672](3672-measuring-carts.md) | Measuring carts |
+| [3700](3700-carts-and-tables-checked-from-outside.md) | Carts, the standing order and shared tables, checked from outside |
+| [3710](3710-a-review-of-the-protocols-between-cells.md) | An independent review of the protocols between cells |
+| [3720](3720-an-independent-review-of-the-cells-rewrites.md) | An independent review of the rewrites inside a cell |
+| [3730](3730-an-independent-review-of-carts-and-shared-tables.md) | An independent review of carts and shared tables |
+| [3800](3800-a-surge-on-one-leader.md) | A surge on one leader |
+| [3801](3801-the-tick-and-the-logs-first-lap.md) | The length of a tick, and a log that has no spares yet |
+| [3802](3802-overload-with-paced-rounds.md) | Overload with paced rounds |
+| [3803](3803-the-nodes-targets-for-speed.md) | The node's targets for speed: what is met |
+| [3840](3840-undated-request-ids-leave-pebble.md) | The records of undated request IDs leave Pebble |
+| [3841](3841-a-search-skips-tables.md) | A search reads only the table that has its key |
+| [3842](3842-callers-are-woken-together.md) | The readers of Redis and HTTP connections are woken together |
+| [3843](3843-an-import-gives-way.md) | An import gives way to checkout |
+| [3844](3844-the-edges-targets.md) | The targets for the store, the listeners and transfers |
+| [3880](3880-an-unaudited-promotion-lost-receipts-and-a-false-loss.md) | An unaudited promotion, lost receipts and a false loss |
+| [3881](3881-what-an-idle-range-costs.md) | What an idle range costs a stream |
+| [3882](3882-a-stream-that-keeps-up-with-a-surge.md) | A stream that keeps up with a surge |
+| [3883](3883-backfills-repair-and-narrow-links-measured.md) | Backfills, repair and narrow links, measured |
+| [3920](3920-a-crowd-of-clients-is-no-failure.md) | A crowd of clients is no failure |
+| [3921](3921-what-a-quiet-node-costs.md) | What a quiet node costs |
+| [3922](3922-tables-controllers-and-racks-at-full-size.md) | Tables, controllers, clients and racks at full size |
+| [3960](3960-a-flash-item.md) | A flash item |
+| [3961](3961-small-shares.md) | Small shares, and shorter recalls |
+| [3962](3962-callers-of-a-dead-cell.md) | Callers of a dead cell |
+| [3963](3963-carts-against-their-targets.md) | Carts against their targets |
+| [4000](4000-sales-during-a-repair.md) | Sales during a repair or a restore |
+| [4001](4001-a-restarted-shard-with-no-standby.md) | A shard that restarts while its standby is dead |
+| [4002](4002-fetching-stock-across-a-saturated-link.md) | Fetching stock across a saturated link |
+| [4003](4003-how-long-an-overload-holds-a-failover-back.md) | How long an overload holds a standing order back |
+| [4040](4040-a-change-feed-in-hidden-rows.md) | A change feed in hidden rows |
+| [4041](4041-what-a-change-feed-costs.md) | What a change feed costs |
+| [4042](4042-altering-and-dropping-tables.md) | Altering and dropping tables |
+| [4080](4080-a-fleet-from-one-description.md) | A fleet from one description |
+| [4081](4081-the-festival-on-separate-machines.md) | The festival on separate machines |
+| [4082](4082-the-festival-to-scale.md) | The festival to scale |
+| [4200](4200-rolling-upgrades.md) | Rolling upgrades: roll, fence, activate |
+| [4210](4210-backups-to-a-bucket.md) | Nodes upload a backup through signed URLs |
+| [4220](4220-callers-services-and-safe-deploys.md) | Callers in other languages, DNS, and safe deploys |
+| [4230](4230-images-and-secrets.md) | Images and secrets |
+| [4240](4240-the-cost-of-ci-and-a-planted-bug.md) | The cost of CI, and a planted bug that showed in another way |
+| [4300](4300-the-feed-and-tables-checked-from-outside.md) | The change feed, altered and dropped tables, and services, checked from outside |
+| [4310](4310-an-independent-review-of-the-feed-and-of-dropping-tables.md) | An independent review of the feed, and of dropping tables |
+| [4320](4320-three-faults-of-the-change-feed.md) | Three faults of the change feed |
+| [4330](4330-a-review-of-images-secrets-buckets-and-upgrades.md) | An independent review of images, secrets, buckets and upgrades |
+| [4340](4340-an-independent-review-of-changed-tests-carts-and-streams.md) | An independent review of changed tests, carts, the write path and streams |
+| [4341](4341-a-restarted-shard-never-opens-by-itself.md) | A shard that restarts without its standby never opens by itself |
+| [4350](4350-earlier-measurements.md) | Earlier measurements |
+| [4400](4400-every-scene-checked-from-outside.md) | Every scene, checked from outside |
+| [4410](4410-a-soak-test-of-16000-seeds.md) | A soak test of 16,000 seeds |
+| [4430](4430-the-festival-again.md) | The festival again, on separate machines |
+| [4450](4450-a-stream-in-a-slow-standby.md) | A stream in a slow standby |
+| [4451](4451-a-standby-with-two-voters.md) | A standby with two voters |
+| [4452](4452-the-targets-for-full-size.md) | The targets for full size |
+| [4470](4470-the-targets-for-a-writes-cost.md) | The targets for a write's cost: final figures |
+| [4490](4490-containers-in-drills.md) | Containers in drills, mixed fleets, and lending to an image |
+| [4500](4500-a-new-reader-follows-the-tour.md) | A new reader follows the tour |
+| [4520](4520-a-race-in-pebbles-size-estimates.md) | A race in Pebble's estimates of size |
 | [5000](5000-the-work-that-is-set-aside.md) | The work that is set aside |
 | [5001](5001-a-salvage-trusted-an-old-record-of-the-loss.md) | A salvage trusted an old record of the loss |
 | [5002](5002-a-salvage-omitted-deletes.md) | A salvage omitted deletes, or made them up |
@@ -760,93 +846,3 @@ These entries are about the tests and the costs.
 | [5808](5808-a-pull-hid-a-clock-from-a-write.md) | A pull hid a client's clock from its write |
 | [5809](5809-an-intact-standby-of-jobs-seemed-older.md) | An intact standby of jobs seemed older than its home |
 | [5810](5810-advice-that-did-not-end-the-wait-for-jobs.md) | Advice that did not end the wait for a kept copy of jobs |
-||||||| 413acc76 (Return to the tree of 8ccf7e51)
-=======
-| [3220](3220-stories-that-passed-by-luck.md) | Stories that passed by the luck of their seed |
-| [3230](3230-listing-a-whole-table.md) | Listing, exporting and importing a whole table |
-| [3300](3300-paced-rounds.md) | Paced rounds |
-| [3301](3301-the-loop-serves-its-sockets.md) | The event loop serves its sockets |
-| [3302](3302-bystanders-of-a-flood.md) | The bystanders of a flood |
-| [3350](3350-one-range-and-one-leader-for-each-copyset.md) | One range and one leader for each copyset |
-| [3351](3351-copying-a-large-range-in-pieces.md) | Copying a large range in pieces |
-| [3352](3352-ranges-that-merge.md) | Ranges that merge, and why real cells do not yet |
-| [3400](3400-retry-records-in-files.md) | Retry records go in files, and their index stays in Pebble |
-| [3401](3401-filters-that-survive-a-restart.md) | Filters that survive a restart |
-| [3402](3402-what-a-write-costs-the-store.md) | What a write costs the store, and why Pebble is not fed in bulk |
-| [3403](3403-checking-a-large-range-in-pieces.md) | A large range is checked a piece at a time |
-| [3450](3450-a-backfill-by-the-standbys-own-leaders.md) | A backfill by the standby's own leaders |
-| [3451](3451-nodes-of-the-home-watch-quiet-ranges.md) | Nodes of the home watch the quiet ranges |
-| [3452](3452-workers-carry-a-large-span.md) | Workers carry a large span |
-| [3500](3500-leases-wait-for-no-stream-and-no-map.md) | Leases wait for no stream and no map |
-| [3501](3501-the-map-as-changes.md) | The fleet's map is sent and stored as changes |
-| [3502](3502-tables-that-share-ranges.md) | Tables that share ranges |
-| [3503](3503-twenty-seven-real-cells.md) | Twenty-seven real cells: new tables under load, and the cost of idling |
-| [3550](3550-liveness-apart-from-the-controllers-work.md) | Liveness apart from the controller's work |
-| [3551](3551-reports-carry-changes.md) | Reports carry changes |
-| [3552](3552-routes-on-demand.md) | Routes on demand, and a crowd of new clients |
-| [3553](3553-what-a-call-costs-in-each-protocol.md) | What a call costs in each protocol |
-| [3600](3600-carts-in-every-protocol.md) | Carts in every protocol |
-| [3630](3630-an-inventory-in-one-cell.md) | An inventory in a fleet of one cell |
-| [3631](3631-reopening-a-shard-by-itself.md) | Reopening a shard by itself |
-| [3632](3632-a-standing-order-to-fail-over.md) | A standing order to fail over |
-| [3633](3633-a-failover-does-not-wait-twice.md) | A failover does not wait twice for a lease |
-| [3670](3670-checking-and-repairing-an-inventory.md) | Checking and repairing an inventory |
-| [3671](3671-carts-under-every-fault.md) | Carts under every fault |
-| [3672](3672-measuring-carts.md) | Measuring carts |
-| [3700](3700-carts-and-tables-checked-from-outside.md) | Carts, the standing order and shared tables, checked from outside |
-| [3710](3710-a-review-of-the-protocols-between-cells.md) | An independent review of the protocols between cells |
-| [3720](3720-an-independent-review-of-the-cells-rewrites.md) | An independent review of the rewrites inside a cell |
-| [3730](3730-an-independent-review-of-carts-and-shared-tables.md) | An independent review of carts and shared tables |
-| [3800](3800-a-surge-on-one-leader.md) | A surge on one leader |
-| [3801](3801-the-tick-and-the-logs-first-lap.md) | The length of a tick, and a log that has no spares yet |
-| [3802](3802-overload-with-paced-rounds.md) | Overload with paced rounds |
-| [3803](3803-the-nodes-targets-for-speed.md) | The node's targets for speed: what is met |
-| [3840](3840-undated-request-ids-leave-pebble.md) | The records of undated request IDs leave Pebble |
-| [3841](3841-a-search-skips-tables.md) | A search reads only the table that has its key |
-| [3842](3842-callers-are-woken-together.md) | The readers of Redis and HTTP connections are woken together |
-| [3843](3843-an-import-gives-way.md) | An import gives way to checkout |
-| [3844](3844-the-edges-targets.md) | The targets for the store, the listeners and transfers |
-| [3880](3880-an-unaudited-promotion-lost-receipts-and-a-false-loss.md) | An unaudited promotion, lost receipts and a false loss |
-| [3881](3881-what-an-idle-range-costs.md) | What an idle range costs a stream |
-| [3882](3882-a-stream-that-keeps-up-with-a-surge.md) | A stream that keeps up with a surge |
-| [3883](3883-backfills-repair-and-narrow-links-measured.md) | Backfills, repair and narrow links, measured |
-| [3920](3920-a-crowd-of-clients-is-no-failure.md) | A crowd of clients is no failure |
-| [3921](3921-what-a-quiet-node-costs.md) | What a quiet node costs |
-| [3922](3922-tables-controllers-and-racks-at-full-size.md) | Tables, controllers, clients and racks at full size |
-| [3960](3960-a-flash-item.md) | A flash item |
-| [3961](3961-small-shares.md) | Small shares, and shorter recalls |
-| [3962](3962-callers-of-a-dead-cell.md) | Callers of a dead cell |
-| [3963](3963-carts-against-their-targets.md) | Carts against their targets |
-| [4000](4000-sales-during-a-repair.md) | Sales during a repair or a restore |
-| [4001](4001-a-restarted-shard-with-no-standby.md) | A shard that restarts while its standby is dead |
-| [4002](4002-fetching-stock-across-a-saturated-link.md) | Fetching stock across a saturated link |
-| [4003](4003-how-long-an-overload-holds-a-failover-back.md) | How long an overload holds a standing order back |
-| [4040](4040-a-change-feed-in-hidden-rows.md) | A change feed in hidden rows |
-| [4041](4041-what-a-change-feed-costs.md) | What a change feed costs |
-| [4042](4042-altering-and-dropping-tables.md) | Altering and dropping tables |
-| [4080](4080-a-fleet-from-one-description.md) | A fleet from one description |
-| [4081](4081-the-festival-on-separate-machines.md) | The festival on separate machines |
-| [4082](4082-the-festival-to-scale.md) | The festival to scale |
-| [4200](4200-rolling-upgrades.md) | Rolling upgrades: roll, fence, activate |
-| [4210](4210-backups-to-a-bucket.md) | Nodes upload a backup through signed URLs |
-| [4220](4220-callers-services-and-safe-deploys.md) | Callers in other languages, DNS, and safe deploys |
-| [4230](4230-images-and-secrets.md) | Images and secrets |
-| [4240](4240-the-cost-of-ci-and-a-planted-bug.md) | The cost of CI, and a planted bug that showed in another way |
-| [4300](4300-the-feed-and-tables-checked-from-outside.md) | The change feed, altered and dropped tables, and services, checked from outside |
-| [4310](4310-an-independent-review-of-the-feed-and-of-dropping-tables.md) | An independent review of the feed, and of dropping tables |
-| [4320](4320-three-faults-of-the-change-feed.md) | Three faults of the change feed |
-| [4330](4330-a-review-of-images-secrets-buckets-and-upgrades.md) | An independent review of images, secrets, buckets and upgrades |
-| [4340](4340-an-independent-review-of-changed-tests-carts-and-streams.md) | An independent review of changed tests, carts, the write path and streams |
-| [4341](4341-a-restarted-shard-never-opens-by-itself.md) | A shard that restarts without its standby never opens by itself |
-| [4350](4350-earlier-measurements.md) | Earlier measurements |
-| [4400](4400-every-scene-checked-from-outside.md) | Every scene, checked from outside |
-| [4410](4410-a-soak-test-of-16000-seeds.md) | A soak test of 16,000 seeds |
-| [4430](4430-the-festival-again.md) | The festival again, on separate machines |
-| [4450](4450-a-stream-in-a-slow-standby.md) | A stream in a slow standby |
-| [4451](4451-a-standby-with-two-voters.md) | A standby with two voters |
-| [4452](4452-the-targets-for-full-size.md) | The targets for full size |
-| [4470](4470-the-targets-for-a-writes-cost.md) | The targets for a write's cost: final figures |
-| [4490](4490-containers-in-drills.md) | Containers in drills, mixed fleets, and lending to an image |
-| [4500](4500-a-new-reader-follows-the-tour.md) | A new reader follows the tour |
-| [4520](4520-a-race-in-pebbles-size-estimates.md) | A race in Pebble's estimates of size |
->>>>>>> parent of 413acc76 (Return to the tree of 8ccf7e51)
