@@ -14,8 +14,8 @@ import (
 )
 
 func corrupt(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrCorrupt) {
+		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
