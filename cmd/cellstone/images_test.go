@@ -48,13 +48,13 @@ func TestTasksGetTheirSecrets(t *testing.T) {
 	sh.withStdin("").run("secret", "put", "empty").exits(2)
 	sh.ok("secret", "list").has(`{"secrets": [{"name": "binary"}, {"name": "db", "jobs": ["reader"]}]}`)
 
-	const reads = `secrets: [{name: db, env: DB, file: keys/db}], command: 'echo ${#DB} ${DB#correct-} $(wc -c < keys/db); readlink keys/db'`
+	const reads = `tables: {}, secrets: [{name: db, env: DB, file: keys/db}], command: 'echo ${#DB} ${DB#correct-} $(wc -c < keys/db); readlink keys/db'`
 	sh.runsAndPrints("reader", reads, "18 horse-4417 20")
 	if lines := sh.ok("job", "logs", "reader").list("lines"); exec.Command("test", "-e", lines[1]["text"].(string)).Run() == nil {
 		t.Errorf("%s has outlived its task", lines[1]["text"])
 	}
 	sh.failsBecause("other", reads, "not granted to the job other")
-	sh.failsBecause("reader", "secrets: [{name: binary, env: B}], command: ['true']", "can only be a file")
+	sh.failsBecause("reader", "tables: {}, secrets: [{name: binary, env: B}], command: ['true']", "can only be a file")
 	sh.failsBecause("reader", "secrets: [{name: db, file: ../x}], command: ['true']", "inside the task's work folder")
 
 	carol := sh.withEnv("CELLSTONE_TOKEN=" + sh.ok("token", "create", "carol", "--role=jobs").field("token"))
