@@ -4,19 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
-	"net/url"
-	"os"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -32,32 +28,6 @@ type Bucket struct {
 	s3     *minio.Core
 	name   string
 	prefix string // Empty, or ending in a slash.
-}
-
-// OpenBucket takes a name like s3://BUCKET/PATH, and the usual AWS_ variables. It calls nobody. The credentials come from
-// those variables or from the shared credentials file, and never from a machine's instance metadata.
-func OpenBucket(location string) (*Bucket, error) {
-	name, path, _ := strings.Cut(strings.TrimPrefix(location, BucketScheme), "/")
-	if err := s3utils.CheckValidBucketName(name); err != nil {
-		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "%q is not like s3://BUCKET/PATH: %v", location, err)
-	}
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	endpoint, err := url.Parse(address)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "AWS_ENDPOINT_URL must be like https://HOST:PORT, not %q", address)
-	}
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
-		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "there are no credentials for %s", location).
-			Advise("Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE.")
-	}
-	s3, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-	})
-	if err != nil {
-		return nil, adminapi.Errorf(adminapi.Invalid, "bad_usage", "cannot use the endpoint %q: %v", address, err)
-	}
-	return &Bucket{s3: s3, name: name, prefix: strings.TrimPrefix(strings.Trim(path, "/")+"/", "/")}, nil
 }
 
 func (b *Bucket) String() string { return strings.TrimSuffix(BucketScheme+b.name+"/"+b.prefix, "/") }
@@ -90,11 +60,17 @@ func (b *Bucket) claim(ctx context.Context) error {
 	}
 	var unlessPresent minio.PutObjectOptions
 	unlessPresent.SetMatchETagExcept("*")
-	err := b.put(ctx, claimFile, []byte(time.Now().UTC().Format(time.RFC3339)), unlessPresent)
-	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusPreconditionFailed || status == http.StatusConflict {
+	own := []byte(rand.Text())
+	err := b.put(ctx, claimFile, own, unlessPresent)
+	if status := minio.ToErrorResponse(err).StatusCode; status != http.StatusPreconditionFailed && status != http.StatusConflict {
+		return b.failure(err)
+	}
+	// The claim that is in the way may be this one, if its first answer was lost.
+	found, err := readFile(ctx, b, claimFile)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, own) {
 		return errInUse(b)
 	}
-	return b.failure(err)
+	return err
 }
 
 func (b *Bucket) put(ctx context.Context, name string, contents []byte, o minio.PutObjectOptions) error {

@@ -54,7 +54,7 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 		return nil, err
 	}
 	defer c.release(ctx)
-	for first := layout; ; { // Each round needs a new table or another move.
+	for first := layout; ; { // Each round needs a change of tables or another move.
 		c.parts = layout.Parts
 		if err = c.take(ctx); err == nil {
 			r := reader{
@@ -63,7 +63,7 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 			}
 			m.Files, err = r.readAll(ctx, store)
 		}
-		if !errors.Is(err, errNewTable) && !hasCode(err, CodeCutLost) {
+		if !errors.Is(err, errOtherTables) && !hasCode(err, CodeCutLost) {
 			m.Cut, m.Tables = c.at, c.tables
 			return m, err
 		}
@@ -73,7 +73,9 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 			return nil, failure
 		case later.changedSince(first.Parts, Part.lostWritesSince):
 			return nil, errWritesLost
-		case errors.Is(err, errNewTable):
+		case !later.hasTablesOf(layout.Parts):
+			o.Notice("A table has been dropped, so the backup is starting again without it.")
+		case errors.Is(err, errOtherTables):
 			o.Notice("A table has just been created, so the backup is taking a later cut.")
 		case later.changedSince(layout.Parts, Part.movedSince):
 			o.Notice("A span has moved before it was read, so the backup is starting again with a later cut.")

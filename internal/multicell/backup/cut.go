@@ -57,8 +57,8 @@ func (c *cut) mark(ctx context.Context, parts []Part, atLeast kv.Timestamp) erro
 	})
 }
 
-// errNewTable says that a cut must be taken again, because it does not cover every table.
-var errNewTable = errors.New("a table was created while the cut was being taken")
+// errOtherTables says that a cut must be taken again, because it does not cover exactly the fleet's tables.
+var errOtherTables = errors.New("a table was created or dropped while the cut was being taken")
 
 // checkTables waits until every range has passed the cut, and then fails if the fleet has a table that the cut lacks.
 // Such a table may hold writes from before the cut. One that is created later cannot. A new table in a
@@ -75,8 +75,11 @@ func (c *cut) checkTables(ctx context.Context) error {
 	}
 	for _, table := range layout.Tables {
 		if !slices.ContainsFunc(c.parts, func(p Part) bool { return p.Table == table.StoredIn() }) {
-			return errNewTable
+			return errOtherTables
 		}
+	}
+	if !layout.hasTablesOf(c.parts) {
+		return errOtherTables
 	}
 	c.tables = layout.withShardCells()
 	return nil

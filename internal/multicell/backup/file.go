@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding"
@@ -64,19 +65,39 @@ func (t *Tally) hash() (hash.Hash, error) {
 	return sum, sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(t.Hash)
 }
 
-// write makes a block of a page that has n rows.
-func (t *Tally) write(to io.Writer, rows []byte, n int) error {
-	sum, err := t.hash()
-	if n == 0 || err != nil {
-		return err
+// blockOf makes a block of a page that has n rows. An empty page needs none.
+func blockOf(rows []byte, n int) []byte {
+	if n == 0 {
+		return nil
 	}
-	body := snappy.Encode(nil, rows)
-	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(body))), codec.Checksum(0, body))
-	written, err := io.MultiWriter(to, sum).Write(append(header, body...))
+	return appendBlock(nil, snappy.Encode(nil, rows))
+}
+
+func appendBlock(to, body []byte) []byte {
+	to = binary.BigEndian.AppendUint32(to, uint32(len(body)))
+	return append(binary.BigEndian.AppendUint32(to, codec.Checksum(0, body)), body...)
+}
+
+// leastPadding is a size from which on padding can have any.
+const leastPadding = blockHeader * (blockHeader + 1)
+
+// padding returns blocks with no rows. Snappy writes the length of those as a varint, which may take one byte or two.
+func padding(size int) (blocks []byte) {
+	short, long := appendBlock(nil, []byte{0}), appendBlock(nil, []byte{0x80, 0})
+	blocks = bytes.Repeat(long, size%len(short))
+	return append(blocks, bytes.Repeat(short, (size-len(blocks))/len(short))...)
+}
+
+// write adds blocks that have n rows.
+func (t *Tally) write(to io.Writer, blocks []byte, n int) error {
+	sum, err := t.hash()
 	if err != nil {
 		return err
 	}
-	t.Rows, t.Size = t.Rows+int64(n), t.Size+int64(written)
+	if _, err := io.MultiWriter(to, sum).Write(blocks); err != nil {
+		return err
+	}
+	t.Rows, t.Size = t.Rows+int64(n), t.Size+int64(len(blocks))
 	t.Hash, err = sum.(encoding.BinaryMarshaler).MarshalBinary()
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -210,6 +211,12 @@ func (l *Layout) partAt(table string, at keyspace.Position) (Part, bool) {
 		}
 	}
 	return Part{}, false
+}
+
+// hasTablesOf reports whether the tables of some earlier parts still exist.
+func (l *Layout) hasTablesOf(parts []Part) bool {
+	stored := storedTables(l.Tables)
+	return !slices.ContainsFunc(parts, func(p Part) bool { return !stored[p.Table] })
 }
 
 // changedSince reports whether any position of some earlier parts has changed in a given way.

@@ -63,10 +63,16 @@ func readManifest(ctx context.Context, store Store) ([]byte, error) {
 	} else if err != nil {
 		return nil, adminapi.Errorf(adminapi.NotFound, "not_found", "there is no backup: %v", err)
 	}
-	file, err := store.open(ctx, manifestFile)
+	text, err := readFile(ctx, store, manifestFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s has no %s, so it is not a backup that finished", store, manifestFile)
-	} else if err != nil {
+	}
+	return text, err
+}
+
+func readFile(ctx context.Context, store Store, name string) ([]byte, error) {
+	file, err := store.open(ctx, name)
+	if err != nil {
 		return nil, err
 	}
 	defer file.Close()

@@ -19,9 +19,9 @@ import (
 // state: if one fails, another sends its piece again. See journal/4210.
 
 const (
-	// S3 takes 10,000 pieces of at least 5 MiB. They grow by leastPiece after each thousand, so a file may have 430 GiB.
-	leastPiece      = 8 << 20
-	piecesOfOneSize = 1000
+	// S3 takes 10,000 pieces, and some services take only pieces of one size. So the first 70 GiB of a file, which is more
+	// than a range has by default, go in usual pieces. The rest go in the largest, up to 195 GiB in all.
+	mostUsualPieces = 9000
 
 	// rateOfOneUpload is what one node is asked to read in a second, at most. A higher rate takes more nodes at once.
 	rateOfOneUpload = DefaultRate / readsAtOnce
@@ -122,8 +122,11 @@ func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(Pie
 		if err != nil {
 			return b.failure(err)
 		}
-		last, err = send(PieceRequest{URL: target.String(), Cursor: last.Cursor, Tally: last.Tally, Size: leastPiece * (1 + number/piecesOfOneSize)})
-		if err != nil {
+		req := PieceRequest{URL: target.String(), Cursor: last.Cursor, Tally: last.Tally, Size: usualPiece}
+		if number > mostUsualPieces {
+			req.Size = largestPiece
+		}
+		if last, err = send(req); err != nil {
 			return err
 		}
 		if last.ETag != "" {
@@ -133,11 +136,22 @@ func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(Pie
 	if len(pieces) == 0 {
 		err = b.put(ctx, f.Name, nil, minio.PutObjectOptions{})
 	} else {
-		_, err = b.s3.CompleteMultipartUpload(context.WithoutCancel(ctx), b.name, object, id, pieces, minio.PutObjectOptions{})
+		err = b.complete(context.WithoutCancel(ctx), object, id, pieces, last.Tally.Size)
 		completed = err == nil
 	}
 	if err != nil {
 		return b.failure(err)
 	}
 	return last.Tally.describe(f)
+}
+
+// complete joins an upload's pieces. If the first answer is lost, the repeat finds no upload, but the object is there.
+func (b *Bucket) complete(ctx context.Context, object, id string, pieces []minio.CompletePart, size int64) error {
+	_, err := b.s3.CompleteMultipartUpload(ctx, b.name, object, id, pieces, minio.PutObjectOptions{})
+	if err != nil {
+		if made, failure := b.s3.StatObject(ctx, b.name, object, minio.StatObjectOptions{}); failure == nil && made.Size == size {
+			return nil
+		}
+	}
+	return err
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/internal/multicell/backup"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 const backupTimeout = 7 * 24 * time.Hour
@@ -21,13 +20,10 @@ func (a *app) backupCommand() *cobra.Command {
 }
 
 // storeArgument makes a command open its argument as a backup's store, before it runs.
-func (a *app) storeArgument(cmd *cobra.Command) *backup.Store {
+func storeArgument(cmd *cobra.Command) *backup.Store {
 	store := new(backup.Store)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
 		if strings.HasPrefix(args[0], backup.BucketScheme) {
-			if !a.unfinished { // A damaged upload counts as a good backup, and one lost answer deletes one. See journal/6100.
-				return adminapi.ErrUnfinished("a backup in a bucket")
-			}
 			*store, err = backup.OpenBucket(args[0])
 			return err
 		}
@@ -48,7 +44,7 @@ For a bucket, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT_
 unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`,
 	}
 	options := a.backupOptions(cmd)
-	store := a.storeArgument(cmd)
+	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return cannot("back up into "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
 			m, err := backup.Create(ctx, fleet, *store, *options)
@@ -63,7 +59,7 @@ unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`
 
 func (a *app) verifyBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify DIR|s3://BUCKET/PATH", Short: "Check every byte of a backup; this needs no fleet", Args: cobra.ExactArgs(1)}
-	store := a.storeArgument(cmd)
+	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := a.within(cmd.Context(), backupTimeout)
 		defer cancel()
@@ -92,7 +88,7 @@ With --table and --as, it restores one table under a new name, beside live data.
 	dryRun := cmd.Flags().Bool("dry-run", false, "only check the backup and the fleet")
 	cmd.Flags().StringVar(&options.Table, "table", "", "restore only this table of the backup")
 	cmd.Flags().StringVar(&options.As, "as", "", "give that table this `name`")
-	store := a.storeArgument(cmd)
+	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if options.As != "" && options.Table == "" {
 			return badUsage("--as needs --table")
