@@ -11,10 +11,13 @@ import (
 	"strings"
 	"testing"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
+	"github.com/cellstone/cellstone/internal/lab/testimage"
 	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
@@ -84,7 +87,7 @@ func TestTasksRunInImages(t *testing.T) {
 	}
 
 	sh.runsAndPrints("shop", shop+`, count: 3, cpu: 3, secrets: [{name: wrong, file: s}],
-  command: 'test ! -e /old -a ! -e /usr/bin && echo 3 >> /version && echo $(cat /version s) $FROM_IMAGE $PWD; sleep 1'`, "23 shop:wrong yes /work")
+  command: 'test ! -e /old -a ! -e /usr/bin && echo 3 >> /version && echo $(cat /version s) $FROM_IMAGE $PWD; sleep 1'`, "23 shop:wrong yes /cellstone-task")
 	if r.blobs.Load() != 3 {
 		t.Errorf("three nodes fetched %d blobs from the registry, and the image has 3", r.blobs.Load())
 	}
@@ -106,13 +109,10 @@ func TestTasksRunInImages(t *testing.T) {
 		}
 	})
 	sh.subtest("a layout", func(sh shell) {
-		dir, err := layout.Write(scratch(sh.t), empty.Index)
-		sh.must(err)
-		sh.must(dir.AppendImage(image))
-		sh.must(exec.Command("chmod", "-R", "a+rX", string(dir)).Run())
-		sh.ok("job", "run", "--name=local", "--image=oci:"+string(dir), "--retries=0", "--wait")
+		sh.ok("job", "run", "--name=local", "--image="+sh.layoutOf(image), "--retries=0", "--wait")
 		sh.ok("job", "logs", "local").has(`{"lines": [{"text": "its own command"}]}`)
 	})
+	sh.subtest("it has what other runtimes give", func(sh shell) { sh.runLikeOtherRuntimes(image) })
 	sh.subtest("its memory is limited", func(sh shell) {
 		sh.failsBecause("shop", shop+", memory: 16MiB, command: 'x=x; while :; do x=$x$x; done'", "memory")
 	})
@@ -129,4 +129,41 @@ func TestTasksRunInImages(t *testing.T) {
 		sh.ok("job", "stop", "shop").has(`{"state": "stopped"}`)
 	})
 	sh.expectHidden("shop:" + registryPassword)
+}
+
+// layoutOf writes an image where tasks can read it, and returns its reference.
+func (sh shell) layoutOf(image v1.Image) string {
+	dir, err := layout.Write(scratch(sh.t), empty.Index)
+	sh.must(err)
+	sh.must(dir.AppendImage(image))
+	sh.must(exec.Command("chmod", "-R", "a+rX", string(dir)).Run())
+	return "oci:" + string(dir)
+}
+
+func (sh shell) runLikeOtherRuntimes(base v1.Image) {
+	top, err := testimage.New(runtime.GOARCH, v1.Config{}, testimage.Files{"work/own": []byte("its own\n"), "etc/passwd": []byte("root:x:0:0::/:")})
+	sh.must(err)
+	layers, err := top.Layers()
+	sh.must(err)
+	image, err := mutate.AppendLayers(base, layers...)
+	sh.must(err)
+	image, err = mutate.Config(image, v1.Config{WorkingDir: "/srv/new", StopSignal: "SIGUSR1"})
+	sh.must(err)
+	ref := sh.layoutOf(image)
+
+	sh.runsAndPrints("files", "image: '"+ref+"', command: 'echo written > file && echo $(cat /work/own file)'", "its own written")
+	sh.runsAndPrints("user", "image: '"+ref+"', command: 'cat /etc/passwd'", "cellstone-task:x:")
+	const readsLimits = `memory: 256MiB, command: 'while IFS=: read a b group; do
+  cat /sys/fs/cgroup$group/memory.max /sys/fs/cgroup/memory$group/memory.limit_in_bytes; done < /proc/self/cgroup; true'`
+	const limit = "268435456"
+	sh.runsAndPrints("plain", readsLimits, "")
+	if strings.Contains(sh.text("job", "logs", "plain").stdout, limit) { // Some machines give tasks no cgroups.
+		sh.runsAndPrints("limits", "image: '"+ref+"', "+readsLimits, limit)
+	}
+
+	const drains = `trap 'kill -0 $! && echo its child was left to it; kill $!; exit' USR1; sleep 1000 & echo ready; wait`
+	sh.ok("job", "run", "--name=drains", "--service", "--image="+ref, "--wait", "--", "sh", "-c", drains)
+	sh.eventually("it has set its trap", func() bool { return strings.Contains(sh.text("job", "logs", "drains").stdout, "ready") })
+	sh.ok("job", "stop", "drains")
+	sh.ok("job", "logs", "drains").says("its child was left to it")
 }

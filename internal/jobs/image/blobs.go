@@ -16,13 +16,19 @@ const stallPatience = 10 * time.Second
 
 // openBlob returns a blob's file, which may be evicted from then on without harm.
 func (s *Store) openBlob(ctx context.Context, b Blob) (*os.File, error) {
-	entry := b.key(b.Digest) + blobSuffix
-	defer s.Hold(entry)()
-	if err := s.ensure(ctx, entry, b, func(part string) error { return s.download(b, part) }); err != nil {
+	defer s.Hold(b.entry())()
+	if err := s.ensureBlob(ctx, b); err != nil {
 		return nil, err
 	}
-	return os.Open(s.path(entry))
+	return os.Open(s.path(b.entry()))
 }
+
+func (s *Store) ensureBlob(ctx context.Context, b Blob) error {
+	return s.ensure(ctx, b.entry(), b, func(part string) error { return s.download(b, part) })
+}
+
+// entry returns the blob's name in the cache.
+func (b Blob) entry() string { return b.key(b.Digest) + blobSuffix }
 
 // download tries each ancestor, and then the origin. If that is down, any node that has the blob will do.
 func (s *Store) download(b Blob, part string) error {
@@ -100,7 +106,7 @@ func (s *Store) readBlob(ctx context.Context, b Blob, use func(io.Reader) error)
 			file.Seek(0, io.SeekStart)
 			return use(file)
 		}
-		s.discard(b.key(b.Digest) + blobSuffix)
+		s.discard(b.entry())
 	}
 	return err
 }

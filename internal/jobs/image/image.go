@@ -27,12 +27,12 @@ var ownPlatform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
 
 // An Image is ready to run.
 type Image struct {
-	Config  v1.Config
-	Entries []string // Its layers' names in the cache, the top one first.
-	Layers  []string // Their folders.
+	Config v1.Config
+	Entry  string // Its name in the cache.
+	Root   string // The folder that has its files.
 }
 
-// Fetch returns an image, whose layers are held until release is called. The source must be pinned.
+// Fetch returns an image, whose files are held until release is called. The source must be pinned.
 func (s *Store) Fetch(ctx context.Context, source Source) (_ *Image, release func(), err error) {
 	manifest, err := s.manifest(ctx, source)
 	if err != nil {
@@ -45,37 +45,61 @@ func (s *Store) Fetch(ctx context.Context, source Source) (_ *Image, release fun
 	if config.OS != ownPlatform.OS || config.Architecture != ownPlatform.Architecture {
 		return nil, nil, fmt.Errorf("it is for %.20s/%.20s, and the node is %s", config.OS, config.Architecture, ownPlatform.String())
 	}
-	image, blobs := &Image{Config: config.Config}, []Blob(nil)
-	for _, layer := range slices.Backward(manifest.Layers) {
-		if name := source.key(layer.Digest) + s.layerSuffix(); !slices.Contains(image.Entries, name) { // A repeat below shows nothing more.
-			image.Entries, image.Layers = append(image.Entries, name), append(image.Layers, s.path(name))
-			blobs = append(blobs, Blob{Source: source, Digest: layer.Digest})
-		}
+	var layers []Blob
+	for _, layer := range manifest.Layers {
+		layers = append(layers, Blob{Source: source, Digest: layer.Digest})
 	}
-	release = s.Hold(image.Entries...)
-	if err := s.unpackAll(ctx, image.Entries, blobs); err != nil {
+	digest, _ := source.digest() // It has led to the manifest.
+	entry := source.key(digest) + s.treeSuffix()
+	release = s.Hold(entry)
+	err = s.ensure(ctx, entry, Blob{Source: source, Digest: digest}, func(part string) error { return s.unpack(layers, config.Config.WorkingDir, part) })
+	if err != nil {
 		release()
 		return nil, nil, err
 	}
-	return image, release, nil
+	return &Image{Config: config.Config, Entry: entry, Root: s.path(entry)}, release, nil
 }
 
-func (s *Store) unpackAll(ctx context.Context, names []string, blobs []Blob) error {
-	layers, ctx := errgroup.WithContext(ctx)
-	layers.SetLimit(layersAtOnce)
-	for i := 0; i < len(names) && ctx.Err() == nil; i++ {
-		layers.Go(func() error {
-			err := s.ensure(ctx, names[i], blobs[i], func(part string) error {
-				return s.readBlob(s.ctx, blobs[i], func(packed io.Reader) error { return s.unpack(packed, part) })
-			})
-			if err == nil && s.sizeOf(names) > s.cfg.Size {
+// unpack makes an image's tree in a new folder.
+func (s *Store) unpack(layers []Blob, workingDir, dir string) error {
+	var entries []string
+	for _, layer := range layers {
+		entries = append(entries, layer.entry())
+	}
+	defer s.Hold(entries...)()
+	if err := s.downloadAll(layers, slices.Compact(slices.Sorted(slices.Values(entries)))); err != nil {
+		return err
+	}
+	t, err := s.newTree(dir)
+	if err != nil {
+		return err
+	}
+	defer t.root.Close()
+	for _, layer := range layers {
+		if err := s.readBlob(s.ctx, layer, t.apply); err != nil {
+			return err
+		}
+	}
+	if _, err := t.folder("./" + workingDir); err != nil { // The runtime would make one that the task cannot write in.
+		return fmt.Errorf("its working folder %.100q cannot be made: %w", workingDir, cmp.Or(errors.Unwrap(err), err))
+	}
+	return nil
+}
+
+// downloadAll stops once some entries of the cache are too large together.
+func (s *Store) downloadAll(layers []Blob, entries []string) error {
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(layersAtOnce)
+	for i := 0; i < len(layers) && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			err := s.ensureBlob(ctx, layers[i])
+			if err == nil && s.sizeOf(entries) > s.cfg.Size {
 				return s.errTooLarge()
 			}
 			return err
 		})
 	}
-	canceled := ctx.Err()
-	return cmp.Or(layers.Wait(), canceled)
+	return group.Wait()
 }
 
 // manifest follows an index to the image for this machine.
@@ -101,15 +125,25 @@ func (s *Store) manifest(ctx context.Context, source Source) (*v1.Manifest, erro
 	return nil, cmp.Or(err, errors.New("its indexes lead to no image"))
 }
 
+// forOwnPlatform passes over entries of unknown types. It takes a variant that needs a later processor only if there is no other.
 func forOwnPlatform(manifests []v1.Descriptor) (v1.Hash, error) {
 	var platforms []string
+	var demanding v1.Hash
 	for _, m := range manifests {
-		if m.Platform == nil || m.Platform.Satisfies(ownPlatform) {
+		switch {
+		case m.MediaType != "" && !m.MediaType.IsImage() && !m.MediaType.IsIndex():
+		case m.Platform != nil && !m.Platform.Satisfies(ownPlatform):
+			platforms = append(platforms, m.Platform.String())
+		case m.Platform == nil || slices.Contains([]string{"", "v1", "v8"}, m.Platform.Variant):
 			return m.Digest, nil
+		default:
+			demanding = cmp.Or(demanding, m.Digest)
 		}
-		platforms = append(platforms, m.Platform.String())
 	}
-	return v1.Hash{}, fmt.Errorf("it is for %.100s, and the node is %s", strings.Join(platforms, ", "), ownPlatform.String())
+	if demanding != (v1.Hash{}) {
+		return demanding, nil
+	}
+	return v1.Hash{}, fmt.Errorf("it is for %.100s, and the node is %s", cmp.Or(strings.Join(platforms, ", "), "no platform"), ownPlatform.String())
 }
 
 func (s *Store) readJSON(ctx context.Context, b Blob, into any) error {

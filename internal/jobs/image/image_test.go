@@ -34,22 +34,36 @@ func openStore(t *testing.T) *Store {
 
 // imageOf writes a layout with one layer, whose files hold zeros. It also returns the path of that layer.
 func imageOf(t *testing.T, files ...tar.Header) (_ Source, layerPath string) {
+	return imageOfLayers(t, v1.Config{}, archiveOf(t, files...))
+}
+
+func archiveOf(t *testing.T, files ...tar.Header) []byte {
 	var packed bytes.Buffer
-	zipper := gzip.NewWriter(&packed)
-	archive := tar.NewWriter(zipper)
+	archive := tar.NewWriter(&packed)
 	for _, h := range files {
 		must(t, archive.WriteHeader(&h))
 		archive.Write(make([]byte, h.Size))
 	}
-	must(t, errors.Join(archive.Close(), zipper.Close()))
-	layer := static.NewLayer(packed.Bytes(), types.DockerLayer)
-	image, _ := mutate.ConfigFile(empty.Image, &v1.ConfigFile{OS: "linux", Architecture: runtime.GOARCH})
-	image, _ = mutate.AppendLayers(image, layer)
+	must(t, archive.Close())
+	return packed.Bytes()
+}
+
+func imageOfLayers(t *testing.T, config v1.Config, archives ...[]byte) (_ Source, lastLayerPath string) {
+	image, _ := mutate.ConfigFile(empty.Image, &v1.ConfigFile{OS: "linux", Architecture: runtime.GOARCH, Config: config})
+	var digest v1.Hash
+	for _, archive := range archives {
+		var packed bytes.Buffer
+		zipper := gzip.NewWriter(&packed)
+		zipper.Write(archive)
+		must(t, zipper.Close())
+		layer := static.NewLayer(packed.Bytes(), types.DockerLayer)
+		image, _ = mutate.AppendLayers(image, layer)
+		digest, _ = layer.Digest()
+	}
 	dir, err := layout.Write(t.TempDir(), empty.Index)
 	must(t, errors.Join(err, dir.AppendImage(image)))
 	ref, err := Pin(t.Context(), Source{Ref: LayoutScheme + string(dir)}, os.Open)
 	must(t, err)
-	digest, _ := layer.Digest()
 	return Source{Ref: ref}, filepath.Join(string(dir), "blobs/sha256", digest.Hex)
 }
 
@@ -65,12 +79,14 @@ func TestNoLayerWritesOutsideItsRoot(t *testing.T) {
 		"through dots in link": {link(up + outside), {Name: "link/new/file", Size: 1}},
 		"over a link":          {link(victim), {Name: "link", Size: 1, Mode: 0o777}},
 		"a hard link":          {{Typeflag: tar.TypeLink, Name: "file", Linkname: up + victim}, {Name: "file", Size: 1}},
-		"a whiteout":           {link(outside), {Name: "link/.wh.other"}},
+		"a whiteout":           {link(outside), {Name: "link/.wh.victim"}},
+		"an opaque marker":     {link(outside), {Name: "link/.wh..wh..opq"}},
 	} {
 		source, _ := imageOf(t, files...)
 		_, _, err := openStore(t).Fetch(t.Context(), source)
 		left, _ := os.ReadDir(outside)
-		if text, _ := os.ReadFile(victim); len(left) != 1 || string(text) != "whole" || err == nil && name != "over a link" {
+		mustFail := name == "dots" || name == "a hard link" // A symbolic link leads to the same path inside the image.
+		if text, _ := os.ReadFile(victim); len(left) != 1 || string(text) != "whole" || (err != nil) != mustFail {
 			t.Errorf("%s: the folder outside has %v and %q, and the fetch ended with %v", name, left, text, err)
 		}
 	}
@@ -92,18 +108,18 @@ func TestABadLayerIsRefusedAndLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestALayerIsEvictedOnlyOnceNothingHoldsIt(t *testing.T) {
+func TestAnImageIsEvictedOnlyOnceNothingHoldsIt(t *testing.T) {
 	s := openStore(t)
 	source, _ := imageOf(t, tar.Header{Name: "bin/su", Size: 5, Mode: 0o4700})
 	image, release, err := s.Fetch(t.Context(), source)
 	must(t, err)
 	s.Shrink(0)
-	if info, err := os.Stat(image.Layers[0] + "/bin/su"); err != nil || info.Mode() != 0o770 {
+	if info, err := os.Stat(image.Root + "/bin/su"); err != nil || info.Mode() != 0o770 {
 		t.Errorf("while it is held, its file is %v (%v)", info, err)
 	}
 	release()
 	s.Shrink(0)
-	if _, err := os.Stat(image.Layers[0]); err == nil {
+	if _, err := os.Stat(image.Root); err == nil {
 		t.Error("it was kept after its release")
 	}
 }

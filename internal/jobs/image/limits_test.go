@@ -23,14 +23,10 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 )
 
-func archiveOf(t *testing.T, emptyFiles ...tar.Header) []byte {
-	var packed bytes.Buffer
-	archive := tar.NewWriter(&packed)
-	for _, h := range emptyFiles {
-		must(t, archive.WriteHeader(&h))
-	}
-	must(t, archive.Close())
-	return packed.Bytes()
+func unpackOne(t *testing.T, archive []byte) error {
+	source, _ := imageOfLayers(t, v1.Config{}, archive)
+	_, _, err := openStore(t).Fetch(t.Context(), source)
+	return err
 }
 
 // sparseArchive is what `tar --sparse` makes of a file that is one hole. Package tar cannot write that.
@@ -54,7 +50,7 @@ func TestASmallArchiveCannotOutgrowTheCache(t *testing.T) {
 		deep = append(deep, tar.Header{Name: fmt.Sprint(i, strings.Repeat("/a", 20))})
 	}
 	for name, packed := range map[string][]byte{"a sparse file": sparseArchive(t, 8<<20), "unlisted folders": archiveOf(t, deep...)} {
-		err := openStore(t).unpack(bytes.NewReader(packed), filepath.Join(t.TempDir(), "layer"))
+		err := unpackOne(t, packed)
 		if err == nil || !strings.Contains(err.Error(), "larger than") {
 			t.Errorf("%s: unpacking ended with %v", name, err)
 		}
@@ -63,7 +59,7 @@ func TestASmallArchiveCannotOutgrowTheCache(t *testing.T) {
 
 func TestAPathThatNoProgramCouldOpenIsRefused(t *testing.T) {
 	packed := archiveOf(t, tar.Header{Name: strings.Repeat(strings.Repeat("a", 99)+"/", 50) + "file"})
-	if err := openStore(t).unpack(bytes.NewReader(packed), filepath.Join(t.TempDir(), "layer")); err == nil || !strings.Contains(err.Error(), "too long") {
+	if err := unpackOne(t, packed); err == nil || !strings.Contains(err.Error(), "too long") {
 		t.Errorf("unpacking ended with %v", err)
 	}
 }

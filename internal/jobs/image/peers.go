@@ -152,7 +152,7 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Store) openForPeer(ctx context.Context, req BlobRequest) (*os.File, error) {
 	if req.OnlyCached {
-		return os.Open(s.path(req.key(req.Digest) + blobSuffix))
+		return os.Open(s.path(req.entry()))
 	}
 	return s.openBlob(ctx, req.Blob)
 }

@@ -1,4 +1,4 @@
-// Package image fetches OCI images, and keeps their layers unpacked for the containers of one node.
+// Package image fetches OCI images, and keeps them unpacked for the containers of one node.
 //
 // Whatever is fetched is checked against its digest, from the pinned manifest down. The nodes of a cell fetch from each
 // other, so that a registry is asked once for the cell. docs/images.md says what a job may name.
@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/go-containerregistry/pkg/authn"
@@ -95,12 +97,18 @@ func findInLayout(folder, tag string, open OpenFunc) (v1.Hash, error) {
 	if decodeJSON(file, &index) != nil {
 		return v1.Hash{}, fmt.Errorf("%s is not the index of an OCI layout", file.Name())
 	}
-	var tags []string
+	byTag := map[string][]v1.Descriptor{} // A tag may have an entry for each platform.
 	for _, m := range index.Manifests {
-		tags = append(tags, m.Annotations["org.opencontainers.image.ref.name"])
-		if tag == "" && len(index.Manifests) == 1 || tag != "" && tag == tags[len(tags)-1] {
-			return m.Digest, nil
-		}
+		name := m.Annotations["org.opencontainers.image.ref.name"]
+		byTag[name] = append(byTag[name], m)
+	}
+	tags := slices.Sorted(maps.Keys(byTag))
+	if tag == "" && len(tags) == 1 {
+		tag = tags[0]
+	}
+	found, isClear := byTag[tag], tag != "" || len(index.Manifests) == 1
+	if len(found) > 0 && (isClear || len(tags) == 1 && found[0].Platform != nil) {
+		return forOwnPlatform(found)
 	}
 	const mostShown = 20
 	return v1.Hash{}, fmt.Errorf("write %s%s:TAG, with one of the tags %.128q", LayoutScheme, folder, tags[:min(len(tags), mostShown)])
@@ -153,7 +161,7 @@ func (b Blob) openAtOrigin(ctx context.Context, open OpenFunc) (io.ReadCloser, e
 	return body, explain(err)
 }
 
-// ErrNoAnswer is in the error of a registry that is down, or out of reach.
+// ErrNoAnswer is in the error of a registry that is down, out of reach, or too busy.
 var ErrNoAnswer = errors.New("the registry does not answer")
 
 func explain(err error) error {
@@ -165,6 +173,7 @@ func explain(err error) error {
 		return errors.New("the registry refuses the login, or wants one in image_login")
 	case answered && answer.StatusCode == http.StatusNotFound:
 		return errors.New("the registry has no such image")
+	case answered && (answer.StatusCode == http.StatusTooManyRequests || answer.StatusCode == http.StatusRequestTimeout):
 	case answered && answer.StatusCode < http.StatusInternalServerError:
 		return err
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
-// The cache is one folder. Each entry is a blob's file, or the folder of an unpacked layer. Nothing is synced: a blob is
-// checked whenever it is read, and a layer's name has the machine's boot ID, so it is unpacked again after a power cut.
+// The cache is one folder. Each entry is a blob's file, or the folder of an unpacked image. Nothing is synced: a blob is
+// checked whenever it is read, and a folder's name has the machine's boot ID, so it is unpacked again after a power cut.
 const blobSuffix = ".blob"
 
 // blockSize is the least room that a file or a folder is taken to need.
@@ -64,19 +64,19 @@ func Open(ctx context.Context, cfg Config) *Store {
 	found, _ := os.ReadDir(cfg.Dir)
 	for _, f := range found {
 		name := f.Name()
-		if !strings.HasSuffix(name, blobSuffix) && !strings.HasSuffix(name, s.layerSuffix()) {
+		if !strings.HasSuffix(name, blobSuffix) && !strings.HasSuffix(name, s.treeSuffix()) {
 			go os.RemoveAll(s.path(name))
 			continue
 		}
 		e := &entry{made: make(chan struct{})}
 		s.entries[name] = e
-		go s.finish(name, e, nil) // Measuring a layer must not hold up the node's start.
+		go s.finish(name, e, nil) // Measuring an image must not hold up the node's start.
 	}
 	return s
 }
 
 func (s *Store) path(name string) string { return filepath.Join(s.cfg.Dir, name) }
-func (s *Store) layerSuffix() string     { return ".layer-" + s.cfg.BootID }
+func (s *Store) treeSuffix() string      { return ".tree-" + s.cfg.BootID }
 
 func (s *Store) errTooLarge() error {
 	return fmt.Errorf("it is larger than the node's --image-cache-size of %v", job.Bytes(s.cfg.Size))

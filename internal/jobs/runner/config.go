@@ -60,9 +60,6 @@ type Config struct {
 	Secret func(ctx context.Context, name, job string, by job.Delegation) ([]byte, error)
 
 	Peers image.Peers
-
-	// Unfinished opens the features that have a known loss or wrong answer. See journal/6100.
-	Unfinished bool
 }
 
 func (s Settings) withDefaults() Settings {

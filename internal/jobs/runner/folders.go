@@ -54,8 +54,8 @@ type record struct {
 
 	Threads int `json:"threads,omitempty"` // What the run has reserved of the threadBudget.
 
-	Layers     []string `json:"layers,omitempty"`      // The entries of the image cache that it uses.
-	SecretsDir string   `json:"secrets_dir,omitempty"` // In memoryFolder.
+	Image      string `json:"image,omitempty"`       // The entry of the image cache that it uses.
+	SecretsDir string `json:"secrets_dir,omitempty"` // In memoryFolder.
 
 	TokenDigest job.TokenDigest `json:"token_digest,omitempty"`
 }

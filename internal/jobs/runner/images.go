@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // Images returns the node's cache of images.
@@ -20,9 +20,6 @@ func (r *Runner) Images() *image.Store { return r.site.images }
 
 // PinImage returns an image's reference with its digest.
 func (r *Runner) PinImage(ctx context.Context, source image.Source) (string, error) {
-	if !r.site.Unfinished { // A container does not always get its image's files. See journal/6100.
-		return "", adminapi.ErrUnfinished("a job with an image")
-	}
 	return image.Pin(ctx, source, r.site.openSource)
 }
 
@@ -52,20 +49,33 @@ func (r *run) fetchImage(ctx context.Context, spec job.Template) (err error) {
 	if r.runtime, err = r.site.findRuntime(); err == nil {
 		r.image, r.releaseImage, err = r.site.images.Fetch(ctx, source)
 	}
-	if err == nil && len(spec.Command)+len(r.image.Config.Entrypoint)+len(r.image.Config.Cmd) == 0 {
-		err = errors.New("it names no program, so the job needs a command")
+	if err == nil {
+		err = checkImage(r.image, spec)
 	}
 	if err != nil {
 		return &fetch.SourceError{Source: name, Err: err}
 	}
-	r.record.Layers = r.image.Entries
+	r.record.Image = r.image.Entry
 	return nil
+}
+
+// checkImage refuses an image that could not run as it says.
+func checkImage(i *image.Image, spec job.Template) error {
+	if len(spec.Command)+len(i.Config.Entrypoint)+len(i.Config.Cmd) == 0 {
+		return errors.New("it names no program, so the job needs a command")
+	}
+	if _, err := os.Lstat(i.Root + container.Home); err == nil {
+		return fmt.Errorf("it has a %s, which is where the task's own folder goes", container.Home)
+	}
+	_, err := container.ParseSignal(i.Config.StopSignal)
+	return err
 }
 
 // contain changes a plan to run in the image. A job's command replaces the image's entry point, and its arguments too.
 func (r *run) contain(plan *supervisor.Plan) {
 	config := r.image.Config
-	plan.Container = &container.Spec{Runtime: r.runtime, Layers: r.image.Layers, WorkingDir: config.WorkingDir}
+	plan.Container = &container.Spec{Runtime: r.runtime, Root: r.image.Root, WorkingDir: config.WorkingDir}
+	plan.Container.StopSignal, _ = container.ParseSignal(config.StopSignal) // It has been checked.
 	if len(plan.Sandbox.Command) == 0 {
 		plan.Sandbox.Command = slices.Concat(config.Entrypoint, config.Cmd)
 	}

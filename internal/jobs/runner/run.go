@@ -36,7 +36,7 @@ type run struct {
 	runtime     string
 	secretEnv   map[string]string
 
-	releaseImage func() // Nil unless the run holds layers in the cache.
+	releaseImage func() // Nil unless the run holds an image in the cache.
 
 	// supervised is true from the start of the supervisor until the task's files have been deleted. Once it has been
 	// true, record and handle do not change, so other goroutines may read them.
@@ -66,7 +66,7 @@ func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	r.record, r.handle, r.adopted, r.status.Ports = record, handle, true, record.Ports
 	r.status.TokenDigest, r.grace = record.TokenDigest, record.Grace
 	s.threads.add(record.Threads)
-	r.releaseImage = s.images.Hold(record.Layers...)
+	r.releaseImage = s.images.Hold(record.Image)
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
 	}

@@ -25,7 +25,7 @@ func (d *listeners) openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint
 	}
 	return runner.Open(runner.Config{
 		Settings: cfg.Tasks, Dir: cfg.DataDir, Node: cfg.Name, Addr: cfg.Advertise, Logger: cfg.Logger,
-		Secret: d.secret, Peers: d.imagePeers(), Unfinished: cfg.Unfinished,
+		Secret: d.secret, Peers: d.imagePeers(),
 		NodeMemory:    job.Bytes(cfg.Memory),
 		DiskAllowance: job.Bytes(cfg.MinFreeSpace / 8),
 		Room: func() error {

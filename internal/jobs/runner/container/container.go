@@ -41,14 +41,36 @@ func FindRuntime(isolating bool) (string, error) {
 // HomeDir is the folder inside a run's work folder that the container sees as Home. The rest holds its other changes.
 const (
 	HomeDir = "home"
-	Home    = "/work"
+	Home    = "/cellstone-task" // No image is likely to have that name.
 )
 
 // A Spec is what a container needs beyond a sandbox.Spec.
 type Spec struct {
-	Runtime    string   // Its path.
-	Layers     []string // The top one first.
+	Runtime    string // Its path.
+	Root       string // The folder of the image's files.
 	WorkingDir string
+
+	// StopSignal, if the image names one, is the notice. It goes to the first process alone.
+	StopSignal syscall.Signal
+}
+
+// ParseSignal reads a signal as an image's configuration names it. It returns zero for none.
+func ParseSignal(text string) (syscall.Signal, error) {
+	const firstRealTime, last = 34, 64
+	name := strings.TrimPrefix(strings.ToUpper(text), "SIG")
+	if known := unix.SignalNum("SIG" + name); known != 0 || text == "" {
+		return known, nil
+	}
+	base := 0
+	for prefix, number := range map[string]int{"RTMIN": firstRealTime, "RTMAX": last} {
+		if offset, found := strings.CutPrefix(name, prefix); found {
+			base, name = number, cmp.Or(offset, "0")
+		}
+	}
+	if n, err := strconv.Atoi(name); err == nil && 0 < base+n && base+n <= last {
+		return syscall.Signal(base + n), nil
+	}
+	return 0, fmt.Errorf("its stop signal %.20q is unknown", text)
 }
 
 // Start is sandbox.Start for a container. The sandbox.Spec must have a user and a PID namespace.
@@ -85,23 +107,48 @@ func enterBundle(c Spec, task sandbox.Spec) error {
 	if err := cmp.Or(os.Mkdir(bundle, 0o700), unix.Mount("bundle", bundle, "tmpfs", 0, "mode=700,size=16m"), os.Chdir(bundle)); err != nil {
 		return err
 	}
-	var lower []string
-	for i, layer := range c.Layers { // Short links keep the mount's options within a page, and free of commas.
-		lower = append(lower, strconv.Itoa(i))
-		if err := os.Symlink(layer, lower[i]); err != nil {
-			return err
-		}
-	}
 	config, _ := json.Marshal(runtimeSpec(c, task)) // Plain data.
-	return cmp.Or(
+	err := cmp.Or(
+		os.Symlink(c.Root, "image"), // The link keeps the mount's options free of commas.
 		os.Mkdir("../changes", 0o755), os.Chown("../changes", task.User.UID, 0), os.Mkdir("../overlay", 0o700), os.Mkdir("root", 0o700),
-		unix.Mount("overlay", "root", "overlay", unix.MS_NOSUID|unix.MS_NODEV, "upperdir=../changes,workdir=../overlay,volatile,lowerdir="+strings.Join(lower, ":")),
-		os.WriteFile("config.json", config, 0o600))
+		unix.Mount("overlay", "root", "overlay", unix.MS_NOSUID|unix.MS_NODEV, "upperdir=../changes,workdir=../overlay,volatile,lowerdir=image"),
+		os.Mkdir(cgroupsDir, 0o755), os.WriteFile("config.json", config, 0o600))
+	if err != nil {
+		return err
+	}
+	if err := unix.Mount(cgroups, cgroupsDir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil && err != unix.ENOENT {
+		return err
+	}
+	return nameUser("root", task.User.UID)
 }
+
+// nameUser adds the task's user to the container's list of users, if it has one. Many programs fail for a user with no name.
+func nameUser(dir string, uid int) error {
+	const users = "etc/passwd"
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if info, err := root.Lstat(users); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := root.OpenFile(users, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "\ncellstone-task:x:%d:%d::%s:/bin/sh\n", uid, os.Getegid(), Home)
+	return errors.Join(err, file.Close())
+}
+
+// A program reads its limits in the machine's cgroups. The bundle has them too, since startRuntime covers them.
+const (
+	cgroups    = "/sys/fs/cgroup"
+	cgroupsDir = "cgroups"
+)
 
 // startRuntime shows the runtime only version 2 of cgroups. It manages none, yet it will not run where both versions are mounted.
 func startRuntime(program string, attr *syscall.ProcAttr) (int, error) {
-	const cgroups = "/sys/fs/cgroup"
 	if unix.Mount(cgroups+"/unified", cgroups, "", unix.MS_BIND, "") == nil {
 		defer unix.Unmount(cgroups, unix.MNT_DETACH)
 	}

@@ -2,6 +2,7 @@ package container
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path"
 
@@ -39,7 +40,8 @@ func mounts(c Spec, task sandbox.Spec) []specs.Mount {
 	all := []specs.Mount{
 		own("proc", "/proc", "nodev", "noexec"), own("sysfs", "/sys", "nodev", "noexec", "ro"),
 		own("tmpfs", "/dev", "mode=755", "size=64k"), own("devpts", "/dev/pts", "newinstance", "ptmxmode=0666"),
-		own("tmpfs", "/dev/shm", "nodev", "mode=1777", "size=64m"),
+		own("tmpfs", "/dev/shm", "nodev", "mode=1777", fmt.Sprint("size=", task.Memory)),
+		{Destination: cgroups, Type: "bind", Source: cgroupsDir, Options: []string{"rbind", "nosuid", "nodev", "noexec", "ro"}},
 		shared(path.Join(task.Dir, HomeDir), Home, "rw"),
 	}
 	for _, file := range []string{"/etc/hosts", "/etc/resolv.conf", task.SecretsDir} { // It has the machine's network.

@@ -182,11 +182,19 @@ func (w *ward) watch(alarm *alarm, terms Terms, news <-chan Terms) Exit {
 			was := terms
 			if terms = terms.Amend(next, Now()); terms.Cause != was.Cause && Now() < terms.Deadline() {
 				ended = w.family.allEnded // The grace period is for them all.
-				w.family.terminate(w.pid)
+				w.giveNotice()
 			}
 		}
 	}
 	return terms.Exit()
+}
+
+func (w *ward) giveNotice() {
+	if c := w.plan.Container; c != nil && c.StopSignal != 0 {
+		syscall.Kill(w.pid, c.StopSignal) // A container has a PID namespace, so that ID is never a stranger's.
+	} else {
+		w.family.terminate(w.pid)
+	}
 }
 
 // confirmFinished returns the end of a task that has exited unasked, unless it turns out to have been ended with its keepers.
