@@ -108,10 +108,10 @@ func (d *draft) createSharedTable(table fleet.Table) error {
 }
 
 // putSharedTable gives a table a number that none has. It starts from the name's hash, so that a directory which has
-// forgotten the table gives it the same again.
+// forgotten the table gives it the same again. The name's drops count too, so that the routes of a dropped table lead to no other.
 func (d *draft) putSharedTable(table fleet.SharedTable, what string) {
 	const numbers = uint64(fleet.SharedNumberLimit - fleet.FirstSharedNumber)
-	for n := xxhash.Sum64String(table.Name); ; n++ {
+	for n := xxhash.Sum64String(table.Name) * (2*uint64(table.Drops) + 1); ; n++ {
 		table.Number = fleet.FirstSharedNumber + uint32(n%numbers)
 		if !slices.ContainsFunc(d.Map.SharedTables, func(other fleet.SharedTable) bool { return other.Number == table.Number }) {
 			break
