@@ -25,6 +25,7 @@ type call struct {
 	deadline      time.Time
 	lookupsBefore uint64 // How many lookups the client had sent when the call started.
 	size          int64  // The bytes that are charged to its queue's account.
+	pin           *pin   // Nil if any table with the name will do.
 
 	// The callback receives the outcome, or if there is none, the waiter.
 	callback func(Result, error)
@@ -43,9 +44,10 @@ type call struct {
 	attempts   attempts
 	latest     attemptID
 	resent     bool
-	sentAt     time.Time // Of the latest attempt.
-	backoff    *backoff  // Nil until the call is refused for load.
-	list       *callList // Nil while the call is in an inbox, and once it has ended.
+	sentTo     incarnation // Only if it has a pin.
+	sentAt     time.Time   // Of the latest attempt.
+	backoff    *backoff    // Nil until the call is refused for load.
+	list       *callList   // Nil while the call is in an inbox, and once it has ended.
 	prev, next *call
 
 	// A remote read must reach the watermarks that had been seen when it was first sent to its present source. Later
@@ -167,6 +169,9 @@ func (done *completion) result() (Result, error) {
 	}
 	result := resultOf(done.answer, done.call.queue.Load(), done.call.group == nil)
 	result.id = done.call.sentID()
+	if result.Cursor != "" {
+		result.Cursor = Cursor(markOf(done.call.queue.Load().table.name, done.call.sentTo).String()) + result.Cursor
+	}
 	if done.call.attempts.ownID {
 		result.Duplicate = false // The client's own retries do not concern the caller.
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
@@ -73,6 +74,20 @@ type ChangeBatch struct {
 
 	// Stalled says why a part of the table does not answer, if one does not. The feed keeps trying, and the other parts go on.
 	Stalled error
+}
+
+// Append joins the next batch of a feed to b. A notice concerns only earlier batches, so b loses the changes that those of
+// next cover. Nobody has had them yet.
+func (b *ChangeBatch) Append(next ChangeBatch) {
+	for _, d := range next.Dropped {
+		b.Changes = slices.DeleteFunc(b.Changes, d.Covers)
+	}
+	if len(b.Changes) == 0 {
+		b.Changes = next.Changes
+	} else {
+		b.Changes = append(b.Changes, next.Changes...)
+	}
+	b.Dropped, b.CaughtUp, b.Stalled = append(b.Dropped, next.Dropped...), next.CaughtUp, next.Stalled
 }
 
 func (b *ChangeBatch) add(page *changefeed.Page, ofInventory bool) error {

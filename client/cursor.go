@@ -13,7 +13,8 @@ import (
 )
 
 // A Cursor says what is left of a scan across tags. The empty Cursor is a whole table. It is text that may be stored, or
-// passed to another client. It never expires, and stays valid through splits, merges, moves and failovers.
+// passed to another client. It never expires, and stays valid through splits, moves and failovers. Any other table
+// refuses it, even one that has the same name after a drop.
 type Cursor string
 
 // AcrossTags makes a scan list the keys of every tag, in every cell, from a cursor. Its prefix may then be anything, or
@@ -35,10 +36,13 @@ func Segments(n int) []Cursor {
 	return cursors
 }
 
-// A cursor's bytes are its format, a kv.Segment, the key to start after, and a checksum of those.
+// A cursor begins with a tableMark once it has come from a table. Its other bytes are its format, a kv.Segment, the key to start after, and a checksum of those.
 const cursorFormat = 1
 
-var errBadCursor = errors.New("the cursor is not one that a scan gave, or it is cut short")
+var (
+	errBadCursor     = errors.New("the cursor is not one that a scan gave, or it is cut short")
+	errForeignCursor = errors.New("the cursor is another table's")
+)
 
 func newCursor(segment, after []byte) Cursor {
 	b := slices.Concat([]byte{cursorFormat}, segment, after)
@@ -49,20 +53,22 @@ func (c Cursor) parse() (_ kv.Segment, after []byte, _ error) {
 	if c == "" {
 		return kv.Segment{Last: math.MaxUint64}, nil, nil
 	}
-	b, err := base64.RawURLEncoding.DecodeString(string(c))
+	_, text := cutTableMark(string(c))
+	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(b) < 1+kv.SegmentSize+crc32.Size {
 		return kv.Segment{}, nil, errBadCursor
 	}
 	encoded, after := b[1:1+kv.SegmentSize], b[1+kv.SegmentSize:len(b)-crc32.Size]
 	segment, ok := kv.ParseSegment(encoded)
-	if !ok || newCursor(encoded, after) != c {
+	if !ok || newCursor(encoded, after) != Cursor(text) {
 		return kv.Segment{}, nil, errBadCursor
 	}
 	return segment, after, nil
 }
 
 // applyTo aims a scan. If its prefix holds a whole tag, only that tag's position can have keys.
-func (c Cursor) applyTo(op *kv.Op) error {
+func (c Cursor) applyTo(op *kv.Op, table *tableMark) error {
+	*table, _ = cutTableMark(string(c))
 	segment, after, err := c.parse()
 	if _, hasTag := keyspace.BracedTag(op.Key); hasTag {
 		if p := keyspace.PositionOf(op.Key); segment.First < p && p <= segment.Last {

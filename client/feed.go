@@ -34,8 +34,11 @@ const (
 )
 
 // A FeedCursor says how far a consumer has come in a change feed. It is text that may be stored, or passed to another client.
-// It stays valid through elections, splits, merges, moves and failovers, while the feed keeps the changes that follow it.
+// It stays valid through elections, splits, moves and failovers, while the feed keeps the changes that follow it. Any other
+// table refuses it.
 type FeedCursor string
+
+var errForeignFeedCursor = fmt.Errorf("%w, which is another table's, or a dropped one's", ErrCursorTooOld)
 
 // FeedOptions say where a [Feed] starts. By default that is now, for the whole table.
 type FeedOptions struct {
@@ -64,7 +67,11 @@ func (o FeedOptions) cursor() (changefeed.Cursor, error) {
 	if o.After == "" {
 		return changefeed.Start(segment, o.ScanFirst), nil
 	}
-	cursor, err := changefeed.ParseCursor(string(o.After))
+	mark, text := cutTableMark(string(o.After))
+	if mark == (tableMark{}) {
+		return nil, changefeed.ErrBadCursor
+	}
+	cursor, err := changefeed.ParseCursor(text)
 	if err != nil || o.Shares == 0 {
 		return cursor, err
 	}
@@ -81,7 +88,6 @@ type Feed struct {
 	table   *Table
 	parts   []*feedPart
 	answers chan *feedPart
-	held    *feedPart // Its answer belongs in the next batch.
 	asking  int
 
 	saidCaughtUp bool
@@ -111,6 +117,11 @@ func (t *Table) Changes(ctx context.Context, options FeedOptions) (*Feed, error)
 	}
 	if err != nil {
 		return nil, invalid(err)
+	}
+	mark, _ := cutTableMark(string(options.After))
+	t = t.Pinned()
+	if _, ok := t.pinFor(mark); !ok {
+		return nil, feedError(errForeignFeedCursor)
 	}
 	f := &Feed{table: t, answers: make(chan *feedPart, maxFeedRequests)}
 	f.setParts(cursor)
@@ -164,7 +175,9 @@ func (f *Feed) begin(ctx context.Context) error {
 }
 
 // Cursor returns the place after the last batch. Store it once that batch has been dealt with, and no change is ever missed.
-func (f *Feed) Cursor() FeedCursor { return FeedCursor(f.cursor().String()) }
+func (f *Feed) Cursor() FeedCursor {
+	return FeedCursor(markOf(f.table.name, f.table.pin.load()).String() + f.cursor().String())
+}
 
 func (f *Feed) cursor() (c changefeed.Cursor) {
 	for _, p := range f.parts {
@@ -188,10 +201,6 @@ func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
 			continue
 		}
 		page, err := p.page()
-		if page.Dropped != nil && len(batch.Changes) > 0 {
-			f.held = p
-			break
-		}
 		f.take(p, &page, err, &batch)
 		for i := range page.Changes {
 			size += len(page.Changes[i].Key) + len(page.Changes[i].Value) + changeOverhead
@@ -252,9 +261,6 @@ func (f *Feed) send(p *feedPart, pageSize int) {
 
 // await returns a part whose request has ended. It returns nil at a time, unless that is zero, and when the context ends.
 func (f *Feed) await(ctx context.Context, until time.Time) (p *feedPart) {
-	if p, f.held = f.held, nil; p != nil {
-		return p
-	}
 	if len(f.answers) > 0 {
 		return <-f.answers
 	}
@@ -272,7 +278,9 @@ func (f *Feed) await(ctx context.Context, until time.Time) (p *feedPart) {
 
 // page returns what the part's last request has brought.
 func (p *feedPart) page() (changefeed.Page, error) {
-	if p.err != nil {
+	if errors.Is(p.err, errReplaced) {
+		return changefeed.Page{}, feedError(errForeignFeedCursor)
+	} else if p.err != nil {
 		return changefeed.Page{}, p.err
 	}
 	result := kv.Result{Epoch: p.result.Epoch}
@@ -301,14 +309,14 @@ func (f *Feed) take(p *feedPart, page *changefeed.Page, err error, batch *Change
 		f.replace(p, changefeed.Cursor{p.Part})
 		return
 	}
-	longer := *batch
+	var next ChangeBatch
 	if err == nil {
-		err = longer.add(page, f.table.isOfInventory())
+		err = next.add(page, f.table.isOfInventory())
 	}
 	if f.err = err; err != nil {
 		return
 	}
-	*batch = longer
+	batch.Append(next)
 	switch {
 	case !page.CaughtUp:
 		p.pause = 0

@@ -27,8 +27,16 @@ const defaultScanLimit = 100
 // An Op is one step of a transaction. It sees the writes of the steps before
 // it. A mistake in an Op is reported when it is used.
 type Op struct {
-	op  kv.Op
-	err error
+	op    kv.Op
+	table tableMark // Of a scan's cursor.
+	err   error
+}
+
+// Separate returns an operation that begins another part of its transaction. It is for a program that joins the requests of
+// several callers. A [Feed] has only a transaction's last write of each key, but it has that of every part.
+func (o Op) Separate() Op {
+	o.op.Separate = true
+	return o
 }
 
 // Get reads a key.
@@ -82,12 +90,13 @@ func Scan(prefix string, opts ...Option) Op {
 
 func newOp(op kv.Op, key string, opts []Option) Op {
 	op.Key = []byte(key)
+	var table tableMark
 	for _, opt := range opts {
-		if err := opt.applyTo(&op); err != nil {
+		if err := opt.applyTo(&op, &table); err != nil {
 			return Op{err: err}
 		}
 	}
-	return Op{op: op}
+	return Op{op: op, table: table}
 }
 
 // An Option adjusts an operation or a request. The zero Option does nothing.
@@ -136,6 +145,9 @@ func IfVersion(v Version) Option {
 func IfValue(value []byte) Option {
 	return Option{kind: optionCondition, test: kv.IfValue, text: string(value)}
 }
+
+// IfNoFeed holds if the table has no change feed, so that nobody can tell whether several writes were joined into one.
+func IfNoFeed() Option { return Option{kind: optionCondition, test: kv.IfNoFeed} }
 
 // IfUnchanged is the condition that a key has not been written or deleted, nor has
 // expired, since [Watch] found it so. For a missing key it can fail needlessly: after
@@ -214,7 +226,7 @@ func Batch() Option { return Option{kind: optionBatch} }
 
 func (o Option) ofRequest() bool { return o.kind >= optionRequestID }
 
-func (o Option) applyTo(op *kv.Op) error {
+func (o Option) applyTo(op *kv.Op, table *tableMark) error {
 	switch {
 	case o.ofRequest():
 		return errors.New("a request id, a cell, a class, and reading from or waiting for a standby belong to a whole request, not to one of its operations")
@@ -243,7 +255,7 @@ func (o Option) applyTo(op *kv.Op) error {
 	case optionAfter:
 		op.After = []byte(o.text)
 	case optionCursor:
-		return Cursor(o.text).applyTo(op)
+		return Cursor(o.text).applyTo(op, table)
 	case optionLimit:
 		op.Limit = int(o.number)
 	}
@@ -256,6 +268,8 @@ type requestOptions struct {
 	waitRemote, remote, batch bool
 	maxLag                    time.Duration
 	minWatermark              kv.Timestamp
+
+	table tableMark // Of a scan's cursor.
 
 	// ofInventory marks a step of the inventory protocol. It may write an inventory's table, and has no request ID.
 	ofInventory bool
@@ -285,7 +299,7 @@ func (r *requestOptions) parse(opts []Option, op *kv.Op) error {
 			if op == nil {
 				return errors.New("a transaction takes no condition, ttl or limit; those belong to its operations")
 			}
-			if err := opt.applyTo(op); err != nil {
+			if err := opt.applyTo(op, &r.table); err != nil {
 				return err
 			}
 		}

@@ -224,6 +224,10 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 			q.fail(c, reasonOfResult(&kv.Result{Code: kv.Interrupted}), expired)
 			continue
 		}
+		if !c.aimAt(q.span.incarnation()) {
+			q.endAsDropped(c, c.attempts.inDoubt(), expired)
+			continue
+		}
 		if c.attempts.ownID && c.id.IsZero() {
 			if idDate == 0 {
 				idDate = conn.dateForID(q.cell, now)
@@ -282,6 +286,10 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	}
 	switch step {
 	case deliver:
+		if c.pin != nil && !c.pin.take(c.sentTo) {
+			q.endAsDropped(c, c.attempts.writes, &batch.done)
+			break
+		}
 		q.noteAccepted(c)
 		q.noteDelay(c, now)
 		q.end(completion{call: c, answer: result}, &batch.done)

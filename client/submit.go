@@ -48,7 +48,7 @@ func (t *Table) prepareTxn(ctx context.Context, ops []Op, opts []Option) (*call,
 		if ops[i].err != nil {
 			return nil, invalid(ops[i].err)
 		}
-		plainOps = append(plainOps, ops[i].op)
+		plainOps, options.table = append(plainOps, ops[i].op), ops[i].table // A scan is its request's only operation.
 	}
 	return t.prepare(ctx, plainOps, &options)
 }
@@ -62,6 +62,13 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	}
 	if err := checkNames(t.name, options.cell); err != nil {
 		return nil, err
+	}
+	pin := t.pin
+	if op := &ops[0]; op.Kind == kv.Scan && len(op.Value) > 0 {
+		var ok bool
+		if pin, ok = t.pinFor(options.table); !ok {
+			return nil, invalid(errForeignCursor)
+		}
 	}
 	r := t.router
 	position := cmd.Position()
@@ -85,6 +92,7 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	if !q.account.reserve(c.size) {
 		return nil, refusedAtOnce(&reasonFull)
 	}
+	c.pin = pin
 	c.started = now
 	c.deadline = deadline
 	c.interactive = interactive

@@ -19,6 +19,7 @@ import (
 type Table struct {
 	name   string
 	router *router
+	pin    *pin                       // Nil unless it is Pinned.
 	state  atomic.Pointer[tableState] // A cache, which saves most calls the search of the router's tables.
 }
 
@@ -94,8 +95,10 @@ func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result
 
 // ScanAll yields every key that starts with prefix, in order, and stops after
 // an error. Each page is a read of its own, so the whole is not a snapshot.
+// It fails if the table is dropped meanwhile.
 func (t *Table) ScanAll(ctx context.Context, prefix string, opts ...Option) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
+		t := t.Pinned()
 		var after Option
 		for {
 			page, err := t.Scan(ctx, prefix, append(slices.Clip(opts), after)...)

@@ -82,6 +82,7 @@ const (
 	IfLossEpoch   // It holds the decimal number of its span's loss epoch; a missing key is 0. See fleet.Span.LossEpoch.
 	IfOnlyCopy    // Its range is copied to no other cell, so every future standby will begin with this write.
 	IfBelow       // It holds a decimal number that is less than Version; a missing key is 0.
+	IfNoFeed      // Its table records no changes.
 )
 
 // A Condition must hold for the whole command to take effect.
@@ -105,8 +106,12 @@ func (g Guard) Allows(n int64) bool {
 
 // An Op is one step of a command. It sees the writes of the steps before it.
 type Op struct {
-	Kind  OpKind
-	Feed  bool // Scan: read the change feed, from the place in After. See package changefeed.
+	Kind OpKind
+	Feed bool // Scan: read the change feed, from the place in After. See package changefeed.
+
+	// Separate begins another part of the command. The change feed has each part's writes, as if it were a command of its own.
+	Separate bool
+
 	Key   []byte
 	If    Condition
 	Value []byte        // Put. For a Scan, see Segment.
@@ -233,7 +238,7 @@ func (c *Command) validate(maxKeySize int) error {
 
 func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfBelow:
+	case !op.Kind.isForUsers() || op.If.Test > IfNoFeed:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")

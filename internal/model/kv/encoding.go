@@ -106,6 +106,7 @@ const (
 	opHasUntil
 	opCanonical
 	opFeed
+	opSeparate
 	opFlags = 1<<iota - 1
 )
 
@@ -122,7 +123,8 @@ func appendOp(b []byte, op *Op) []byte {
 	flags := codec.Flag(len(op.Value) > 0, opHasValue) | codec.Flag(op.By != 0, opHasBy) |
 		codec.Flag(op.Guard.HasMin, opHasMin) | codec.Flag(op.If.Test != Always, opHasCondition) |
 		codec.Flag(op.TTL != 0, opHasTTL) | codec.Flag(op.Guard.HasMax, opHasMax) | codec.Flag(op.Kind == Scan, opHasPage) |
-		codec.Flag(op.Until != 0, opHasUntil) | codec.Flag(op.Guard.Canonical, opCanonical) | codec.Flag(op.Feed, opFeed)
+		codec.Flag(op.Until != 0, opHasUntil) | codec.Flag(op.Guard.Canonical, opCanonical) | codec.Flag(op.Feed, opFeed) |
+		codec.Flag(op.Separate, opSeparate)
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, flags), op.Kind), op.Key)
 	if flags&opHasValue != 0 {
 		b = codec.AppendBytes(b, op.Value)
@@ -180,6 +182,7 @@ func readOp(r *codec.Reader, op *Op) {
 	}
 	op.Guard.Canonical = flags&opCanonical != 0
 	op.Feed = flags&opFeed != 0
+	op.Separate = flags&opSeparate != 0
 }
 
 const (

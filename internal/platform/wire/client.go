@@ -195,6 +195,19 @@ type Span struct {
 	StandbyReplaced bool `json:"standby_replaced,omitempty"`
 }
 
+// eraBits is the width of a directory's era in Span.Era. Above it is the count of the dropped tables that had the table's
+// name, so that a client prefers the span to any of theirs.
+const eraBits = 40
+
+// AfterDrops returns the span of a table whose name so many dropped tables have had.
+func (s Span) AfterDrops(drops uint64) Span {
+	s.Era += drops << eraBits
+	return s
+}
+
+// DropsInEra returns the count that AfterDrops has put in a Span.Era.
+func DropsInEra(era uint64) uint64 { return era >> eraBits }
+
 // A Copy is the local table in which one cell keeps a span.
 type Copy struct {
 	Cell  string           `json:"cell"`

@@ -60,34 +60,35 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 
 // gatherChanges joins batches until every part of the table has answered, and either some have changed or a time has come.
 func gatherChanges(call context.Context, feed *client.Feed, waitUntil time.Time) (*pb.ChangesResponse, error) {
-	resp := &pb.ChangesResponse{Cursor: string(feed.Cursor()), More: true}
-	ctx, size := call, 0
-	for size < feedResponseSize && (size == 0 || resp.More) {
+	var whole client.ChangeBatch
+	ctx, size, cursor := call, 0, feed.Cursor()
+	for size < feedResponseSize && (size == 0 || !whole.CaughtUp) {
 		batch, err := feed.Next(ctx)
 		if len(batch.Changes)+len(batch.Dropped) == 0 {
 			err = cmp.Or(err, batch.Stalled)
 		}
-		waited := ctx.Err() != nil && !resp.More
+		waited := ctx.Err() != nil && whole.CaughtUp
 		if err != nil && size == 0 && !waited {
 			return nil, err
 		}
-		if err != nil || len(batch.Dropped) > 0 && len(resp.Changes) > 0 {
+		if err != nil {
 			break // The cursor is from before this batch.
 		}
 		if !memoryOf(call).takeForReply(itemsOfChanges(batch.Changes)) {
 			return nil, errNoRoom
 		}
 		stop := func() {}
-		added := appendBatch(resp, batch)
+		added := sizeInResponse(batch)
 		if size == 0 && added > 0 {
 			ctx, stop = context.WithTimeout(call, feedPatience)
 		} else if size == 0 && batch.CaughtUp {
 			ctx, stop = context.WithDeadline(call, waitUntil)
 		}
 		defer stop()
-		size, resp.Cursor, resp.More = size+added, string(feed.Cursor()), !batch.CaughtUp
+		whole.Append(batch)
+		size, cursor = size+added, feed.Cursor()
 	}
-	return resp, nil
+	return responseOf(whole, cursor), nil
 }
 
 func itemsOfChanges(changes []client.Change) []client.Item {
@@ -98,19 +99,32 @@ func itemsOfChanges(changes []client.Change) []client.Item {
 	return items
 }
 
-// appendBatch returns about how many bytes it has added.
-func appendBatch(resp *pb.ChangesResponse, batch client.ChangeBatch) (size int) {
+// sizeInResponse is at least what a batch adds to a response.
+func sizeInResponse(batch client.ChangeBatch) int {
+	const overhead, lineOverhead = 96, 24
+	size := overhead * (len(batch.Dropped) + len(batch.Changes))
+	for _, c := range batch.Changes {
+		size += len(c.Key) + len(c.Value)
+		if c.Cart != nil {
+			for _, line := range c.Cart.Lines {
+				size += len(line.Item) + lineOverhead
+			}
+		}
+	}
+	return size
+}
+
+func responseOf(batch client.ChangeBatch, cursor client.FeedCursor) *pb.ChangesResponse {
+	resp := &pb.ChangesResponse{Cursor: string(cursor), More: !batch.CaughtUp}
 	for _, d := range batch.Dropped {
 		resp.Dropped = append(resp.Dropped, &pb.DroppedChanges{
 			First: d.First.String(), Last: d.Last.String(), AfterEpoch: d.AfterEpoch, AfterVersion: int64(d.AfterVersion),
 		})
-		size += proto.Size(resp.Dropped[len(resp.Dropped)-1])
 	}
 	for _, c := range batch.Changes {
-		change := changeOf(c)
-		resp.Changes, size = append(resp.Changes, change), size+proto.Size(change)
+		resp.Changes = append(resp.Changes, changeOf(c))
 	}
-	return size
+	return resp
 }
 
 func changeOf(c client.Change) *pb.Change {

@@ -131,7 +131,7 @@ func outrankDropped(routes *wire.Routes, m *cell.Map, table *cell.Table) {
 		}
 	}
 	if drops > 0 {
-		routes.Spans = []wire.Span{{Last: math.MaxUint64, Epoch: 1, Revision: drops, Home: wire.Copy{Cell: m.Name, Table: table.ID}}}
+		routes.Spans = []wire.Span{wire.Span{Last: math.MaxUint64, Epoch: 1, Home: wire.Copy{Cell: m.Name, Table: table.ID}}.AfterDrops(drops)}
 		routes.Cells = []wire.Cell{{Name: m.Name, ID: m.CellID}}
 	}
 }

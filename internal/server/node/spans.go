@@ -29,9 +29,7 @@ func (d sessionNode) findSpans(ctx context.Context, q *wire.Locate, mayWait bool
 		if s.Table != stored || s.Last < asked.First || asked.Last < s.First {
 			continue
 		}
-		const eraBits = 40
-		span := describeSpan(s)
-		span.Era += m.DropsOf(q.Table) << eraBits // A client must prefer it to any span of a dropped table of that name.
+		span := describeSpan(s).AfterDrops(m.DropsOf(q.Table))
 		routes.Spans = append(routes.Spans, span)
 		for _, c := range []wire.Copy{span.Home, span.Standby, span.Incoming} {
 			if named[c.Cell] = true; c.Cell == self {

@@ -113,9 +113,13 @@ func (b batch) checks() []client.Op {
 
 func (b batch) runDirect(ctx context.Context, done func(error)) {
 	ops := b.checks()
-	for _, u := range b {
+	for i, u := range b {
+		first := len(ops)
 		for _, s := range u.all {
 			ops = append(ops, s.op())
+		}
+		if i > 0 {
+			ops[first] = ops[first].Separate()
 		}
 	}
 	b.table().Start(ctx, ops, nil, func(res client.Result, err error) {

@@ -15,6 +15,9 @@ import (
 type draft struct {
 	pages []page
 	held  int // What it has been charged, to the account of the batch's first connection.
+
+	// keepsEach says that the table has a change feed, which must have each unit's writes and not only the last.
+	keepsEach bool
 }
 
 // A page is one key of a draft.
@@ -24,6 +27,10 @@ type page struct {
 	stored  client.Item
 	changed bool
 
+	changedByUnit bool    // By the one that is being worked out.
+	changes       int     // How many units have changed it.
+	each          []entry // What each of those left, if the draft keepsEach.
+
 	// dependsOnTime says that this node's time decided what becomes of the key. Otherwise the key's range judges every
 	// expiry, by its own time.
 	dependsOnTime bool
@@ -32,16 +39,23 @@ type page struct {
 // redraft runs the batch on copies, until their originals have stayed as they were read.
 // It tries again only after a write that is known to have done nothing.
 func (b batch) redraft(ctx context.Context) error {
-	for again := false; ; again = true {
-		spoiled, err := b.draftOnce(ctx, again)
-		if !spoiled {
+	for again, keepsEach := false, false; ; {
+		spoiled, err := b.draftOnce(ctx, again, keepsEach)
+		switch {
+		case err == errHasFeed:
+			keepsEach = true
+		case !spoiled:
 			return err
-		}
-		if again && !b.hasSameKeys() {
+		case again && !b.hasSameKeys():
 			return errEntangled
+		default:
+			again = true
 		}
 	}
 }
+
+// errHasFeed says that a draft must be made again, because it has left out writes that a change feed would show.
+var errHasFeed = errors.New("redis: the table has a change feed")
 
 // errEntangled says that a batch must be divided, because a key of one unit may be spoiling the writes of the others.
 var errEntangled = errors.New("redis: a key that not every unit has keeps changing")
@@ -58,7 +72,7 @@ func (b batch) hasSameKeys() bool {
 }
 
 // draftOnce is one try of redraft. It reports whether another client's write spoiled it.
-func (b batch) draftOnce(ctx context.Context, again bool) (spoiled bool, err error) {
+func (b batch) draftOnce(ctx context.Context, again, keepsEach bool) (spoiled bool, err error) {
 	hasCellTime := b[0].call.conn.listener.cfg.HasCellTime() // Asked before read takes the time.
 	d, err := b.read(ctx)
 	if again && errors.Is(err, context.DeadlineExceeded) {
@@ -68,6 +82,7 @@ func (b batch) draftOnce(ctx context.Context, again bool) (spoiled bool, err err
 		return false, err
 	}
 	defer d.release(b)
+	d.keepsEach = keepsEach
 	err = d.work(b)
 	if err == nil && !hasCellTime && slices.ContainsFunc(d.pages, func(p page) bool { return p.dependsOnTime }) {
 		return false, errNoCellTime
@@ -75,7 +90,15 @@ func (b batch) draftOnce(ctx context.Context, again bool) (spoiled bool, err err
 	if err != nil || !d.changed() {
 		return false, err
 	}
-	_, err = b.table().Txn(ctx, d.appendWrites(b.checks()))
+	ops := b.checks()
+	joins := !keepsEach && slices.ContainsFunc(d.pages, func(p page) bool { return p.changes > 1 })
+	if joins { // There is room for this operation, since two steps share a page.
+		ops = slices.Insert(ops, 0, client.Check(d.pages[0].key, client.IfNoFeed()))
+	}
+	res, err := b.table().Txn(ctx, d.appendWrites(ops))
+	if joins && errors.Is(err, client.ErrConditionFailed) && res.FailedOp == 0 {
+		return false, errHasFeed
+	}
 	return errors.Is(err, client.ErrConditionFailed), err
 }
 
@@ -126,8 +149,22 @@ func (d *draft) work(b batch) error {
 				return err
 			}
 		}
+		d.endUnit(u)
 	}
 	return nil
+}
+
+func (d *draft) endUnit(u *unit) {
+	for _, s := range u.all {
+		p := d.page(s.key)
+		if !p.changedByUnit {
+			continue
+		}
+		p.changedByUnit = false
+		if p.changes++; d.keepsEach {
+			p.each = append(p.each, p.entry)
+		}
+	}
 }
 
 // charge takes memory for the draft's values. It follows every step, because a command of a few bytes can read a large
@@ -136,9 +173,13 @@ func (d *draft) charge(b batch) error {
 	const smallDraft = 4 * overhead // For each unit. The commands were charged about as much.
 	read, written := 0, 0
 	for i := range d.pages {
-		read += len(d.pages[i].stored.Value)
-		if d.pages[i].changed {
-			written += len(d.pages[i].value)
+		p := &d.pages[i]
+		read += len(p.stored.Value)
+		if p.changedByUnit || p.changed && !d.keepsEach {
+			written += len(p.value)
+		}
+		for _, e := range p.each {
+			written += len(e.value)
 		}
 	}
 	size := 2 * (read + written) // Each value is held as bytes and as a string.
@@ -182,6 +223,7 @@ func (d *draft) step(s *step) resp.Reply {
 
 func (p *page) set(value string, e expiry) {
 	p.entry, p.changed = entry{found: true, value: value, expiry: e, readAt: p.readAt}, true
+	p.changedByUnit = true
 	stored := entryOf(client.Item{Expires: p.stored.Expires}, p.readAt)
 	if e != stored.expiry && e.until != 0 && !e.date(p.readAt).After(p.readAt) {
 		p.dependsOnTime = true
@@ -189,7 +231,12 @@ func (p *page) set(value string, e expiry) {
 	}
 }
 
-func (p *page) remove() { p.entry, p.changed = entry{readAt: p.readAt}, p.changed || p.found }
+func (p *page) remove() {
+	if p.found {
+		p.changed, p.changedByUnit = true, true
+	}
+	p.entry = entry{readAt: p.readAt}
+}
 
 func (p *page) expire(e expiry) {
 	if p.found && p.expiry != e {
@@ -210,23 +257,36 @@ func (p *page) add(by int64) resp.Reply {
 	}
 }
 
-// appendWrites appends one operation for each page, which holds only if its key is as it was read.
+// appendWrites appends the operations for each page, which hold only if its key is as it was read.
 func (d *draft) appendWrites(ops []client.Op) []client.Op {
 	for _, p := range d.pages {
 		asRead := client.IfAbsent()
 		if p.stored.Found {
 			asRead = client.IfVersion(p.stored.Version)
 		}
-		switch {
-		case !p.changed:
+		if !p.changed {
 			ops = append(ops, client.Check(p.key, asRead))
-		case p.found:
-			ops = append(ops, client.Put(p.key, []byte(p.value), asRead, p.option(), client.AllowEmpty()))
-		case p.stored.Found:
-			ops = append(ops, client.Delete(p.key, asRead))
-		default: // It came and went, and whoever watches it must be able to tell.
-			ops = append(ops, client.Put(p.key, nil, asRead, client.Until(time.Unix(1, 0)), client.AllowEmpty()))
+			continue
+		}
+		if !d.keepsEach {
+			p.each = []entry{p.entry}
+		}
+		ops = append(ops, writeOf(p.key, p.stored.Found, p.each[0], asRead))
+		for i, e := range p.each[1:] {
+			ops = append(ops, writeOf(p.key, p.each[i].found, e, client.Option{}).Separate())
 		}
 	}
 	return ops
+}
+
+// writeOf returns the operation that leaves an entry in a key.
+func writeOf(key string, wasFound bool, e entry, condition client.Option) client.Op {
+	switch {
+	case e.found:
+		return client.Put(key, []byte(e.value), condition, e.option(), client.AllowEmpty())
+	case wasFound:
+		return client.Delete(key, condition)
+	}
+	// It came and went, and whoever watches it must be able to tell.
+	return client.Put(key, nil, condition, client.Until(time.Unix(1, 0)), client.AllowEmpty())
 }

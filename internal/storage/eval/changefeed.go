@@ -135,18 +135,31 @@ func (e *Evaluator) feedSizeOf(c *Change, replacesExpired bool) int {
 	return size
 }
 
-// recordTransaction records the outcome of the staged writes. Nobody could read a value that the same transaction replaced,
-// so each key has one change. Before those come the expiries that the sweep had yet to find, with the tick that
-// reserveExpiryVersion left free.
+// recordTransaction records the outcome of the staged writes. Nobody could read a value that the same part of a transaction
+// replaced, so each key has one change in each part. Before those come the expiries that the sweep had yet to find.
+//
+// All the rows have one version, and each key's versions must rise in the feed. So a change that a later part replaces, and an
+// expiry, take the ticks that reserveFeedVersions left free.
 func (e *Evaluator) recordTransaction() {
+	ticks := kv.Version(len(e.partStarts))
 	for _, i := range e.replacedExpired {
 		c := &e.staged[i]
-		e.record(&Change{Position: c.Position, Key: c.Key, Row: Row{Version: c.Row.Version - 1}, Deleted: true, Swept: true})
+		e.record(&Change{Position: c.Position, Key: c.Key, Row: Row{Version: c.Row.Version - ticks - 1}, Deleted: true, Swept: true})
 	}
-	for i := range e.staged {
-		if c := &e.staged[i]; !hasKey(e.staged[i+1:], c.Key) {
-			e.record(c)
+	start := 0
+	e.partStarts = append(e.partStarts, len(e.staged))
+	for _, end := range e.partStarts {
+		for i := start; i < end; i++ {
+			c := e.staged[i]
+			if hasKey(e.staged[i+1:end], c.Key) {
+				continue
+			}
+			if hasKey(e.staged[end:], c.Key) {
+				c.Row.Version -= ticks
+			}
+			e.record(&c)
 		}
+		start, ticks = end, ticks-1
 	}
 }
 
@@ -159,9 +172,18 @@ func hasKey(changes []Change, key []byte) bool {
 	return false
 }
 
-func (e *Evaluator) reserveExpiryVersion() {
-	if e.recordsChanges() && e.batch.Meta.NextExpiry != 0 {
+// reserveFeedVersions precedes a transaction. See recordTransaction.
+func (e *Evaluator) reserveFeedVersions(ops []kv.Op) {
+	if !e.recordsChanges() {
+		return
+	}
+	if e.batch.Meta.NextExpiry != 0 {
 		e.batch.Meta.Clock++
+	}
+	for i := range ops {
+		if ops[i].Separate {
+			e.batch.Meta.Clock++
+		}
 	}
 }
 

@@ -110,6 +110,26 @@ func TestTheFeedHasEveryCommittedChangeAndNothingElse(t *testing.T) {
 	r.mustGet("n=1", "n=2", "n deleted", "{t}b=1", "{t}a=2", "n=1")
 }
 
+func TestTheFeedHasTheWritesOfEachPartOfATransaction(t *testing.T) {
+	r := newFeedRig(t)
+	separate := func(op kv.Op) kv.Op { op.Separate = true; return op }
+	r.batch(command(putFor("{t}a", "0", time.Second)))
+	r.wait(2 * time.Second)
+	written := r.batch(command(
+		put("{t}a", "1"), put("{t}b", "1"),
+		separate(get("{t}b")), put("{t}a", "replaced"), put("{t}a", "2"),
+		separate(kv.Op{Kind: kv.Delete, Key: []byte("{t}a")}),
+		separate(put("{t}a", "3")),
+	))[0]
+	before := r.part
+	r.mustGet("{t}a=0", "{t}a expired", "{t}a=1", "{t}b=1", "{t}a=2", "{t}a deleted", "{t}a=3")
+	r.part = before
+	changes, err := r.changes()
+	if r.must(err); changes[3].Version != written.Items[1].Version || changes[6].Version != written.Items[6].Version {
+		t.Errorf("the last changes of the keys lack their rows' version, %d: %+v", written.Items[6].Version, changes)
+	}
+}
+
 func TestAnExpiryIsInTheFeedWhetherTheSweepOrAWriteFindsIt(t *testing.T) {
 	r := newFeedRig(t)
 	for _, key := range []string{"swept", "replaced"} {
