@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -52,6 +54,21 @@ func changesOverGRPC(t testing.TB, fleet *localfleet.Fleet) func(context.Context
 	}
 }
 
+// pipeline sends commands to the Redis listener in one write, and waits for their replies.
+func (sh shell) pipeline(commands ...string) {
+	addrs, err := sh.fleet().Addrs()
+	sh.must(err)
+	conn, err := net.Dial("tcp", addrs[0])
+	sh.must(err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "AUTH %s\r\n%s\r\nQUIT\r\n", sh.fleet().Token(), strings.Join(commands, "\r\n"))
+	sh.must(err)
+	replies, err := io.ReadAll(conn)
+	if sh.must(err); strings.Contains("\n"+string(replies), "\n-") {
+		sh.t.Fatalf("the pipeline got %q", replies)
+	}
+}
+
 func TestTheChangeFeedOfACellThatStandsAlone(t *testing.T) {
 	sh := newFleet(t, "--nodes=3", "--batch=0")
 	sh.run("changes").fails(2, "no_feed")
@@ -81,6 +98,27 @@ func TestTheChangeFeedOfACellThatStandsAlone(t *testing.T) {
 		sh.run("table", "alter", "default").fails(2, "bad_usage")
 		weak := sh.withEnv("CELLSTONE_TOKEN=" + sh.ok("token", "create", "reader", "--role=read:other").object()["token"].(string))
 		weak.run("changes", "--after", start).fails(3, "forbidden")
+	})
+	sh.subtest("each write of a Redis pipeline is a change", func(sh shell) {
+		cursor := sh.ok("changes").cursor()
+		sh.pipeline("SET p 1", "SET p 2", "INCR p", "INCR p", "DEL p", "SET p a")
+		sh.pipeline("APPEND p b", "APPEND p c", "GETDEL p", "APPEND p d", "APPEND p e")
+		var values []any
+		for _, change := range sh.ok("changes", "--after", cursor).list("changes") {
+			values = append(values, change["value"])
+		}
+		if got, want := fmt.Sprintf("%q", values), `["1" "2" "3" "4" "" "a" "ab" "abc" "" "d" "de"]`; got != want {
+			sh.t.Errorf("the feed has %s, want %s", got, want)
+		}
+	})
+	sh.subtest("a listing has one line for each item", func(sh shell) {
+		cursor := sh.ok("changes").cursor()
+		sh.ok("put", "{note}\t1", "hello\ndeleted\tother")
+		const line = `"{note}\t1"` + "\t" + `"hello\ndeleted\tother"` + "\n"
+		changes, scan := sh.text("changes", "--after", cursor).exits(0).stdout, sh.text("scan", "{note}").exits(0).stdout
+		if changes != "put\t"+line || scan != line {
+			sh.t.Errorf("the changes are %q, and the scan is %q", changes, scan)
+		}
 	})
 	sh.subtest("shares divide the changes", func(sh shell) {
 		cursor, table := sh.ok("changes").cursor(), sh.table("default")

@@ -4,13 +4,21 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
+	"github.com/cellstone/cellstone/internal/transfer"
+	"github.com/cellstone/cellstone/internal/transfer/rowfile"
 )
 
 // sampleRows returns lines as `export` writes them, in order.
@@ -64,6 +72,14 @@ func exportAndImport(sh shell) {
 	sh.withStdin("key,value\nnew,2\nnew,3\nnew,4\nbad\n").run("import", "-", "--format=csv", "--table=target").
 		fails(1, "bad_file").says("after at least 3 rows")
 	sh.mustExport([]string{`{"key":"new","value":"4"}`}, "--table=target", "--prefix=new")
+
+	sh.withStdin("key,value,expires\nnew,old,2001-01-01T00:00:00Z\ngone,old,2001-01-01T00:00:00Z\n").
+		ok("import", "-", "--format=csv", "--table=target").has(`{"rows": 0, "expired": 2}`)
+	sh.mustExport([]string{`{"key":"new","value":"4"}`}, "--table=target", "--prefix=new")
+	sh.run("import", sh.fileOf("empty.jsonl"), "--table=missing").fails(2, "unknown_table")
+	if got := sh.text("export", "/dev/stdout", "--table=target", "--prefix=new").exits(0).stdout; got != `{"key":"new","value":"4"}`+"\n" {
+		sh.t.Errorf("an export to /dev/stdout gave %q", got)
+	}
 
 	cursor := sh.ok("scan", "", "--all", "--limit=1", "--table=source").object()["cursor"].(string)
 	sh.run("scan", "", "--all", "--after", cursor[:len(cursor)-1], "--table=source").fails(2, "bad_request").says("cursor")
@@ -127,4 +143,62 @@ func TestACursorOutlivesADrainAKillAndAFailover(t *testing.T) {
 	if scanOn(0); len(listed) != orders || cursor != "" {
 		t.Fatalf("the scan listed %d orders, and ended at %q", len(listed), cursor)
 	}
+}
+
+func TestWorkOfManyRequestsStaysWithItsTable(t *testing.T) {
+	for kind, start := range map[string]func(*testing.T) (shell, []string){
+		"in a cell that stands alone": func(t *testing.T) (shell, []string) { return newFleet(t, "--nodes=3", "--batch=0"), nil },
+		"in a fleet":                  func(t *testing.T) (shell, []string) { return newCells(t), []string{"--spans=own"} },
+		"that is shared":              func(t *testing.T) (shell, []string) { return newCells(t), []string{"--spans=shared"} },
+	} {
+		t.Run(kind, func(t *testing.T) {
+			testjob.Separate(t)
+			sh, flags := start(t)
+			rows := sh.fileOf("rows.jsonl", sampleRows(5)...)
+			create := func(table string) {
+				sh.ok(append([]string{"table", "create", table, "--feed=1h"}, flags...)...)
+				sh.ok("import", rows, "--table", table)
+			}
+			create("prices")
+			create("other")
+			scanCursor := sh.ok("scan", "", "--all", "--limit=1", "--table=prices").cursor()
+			feedCursor := sh.ok("changes", "--table=prices").cursor()
+			sh.run("scan", "", "--all", "--after", scanCursor, "--table=other").fails(2, "bad_request").says("another table's")
+			sh.run("changes", "--after", feedCursor, "--table=other").fails(2, "cursor_too_old")
+
+			replace := func() {
+				sh.ok("table", "drop", "prices", "--yes")
+				create("prices")
+			}
+			work := transfer.Transfer{Table: sh.table("prices"), Rate: 1000, Counts: new(transfer.Counts)}
+			mustFail := func(what string, err error) {
+				if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != "unknown_table" {
+					t.Errorf("%s that outlived its table ended with %v", what, err)
+				}
+			}
+			mustFail("an import", work.Import(t.Context(), func(yield func(rowfile.Row, error) bool) {
+				row := rowfile.Row{Key: "half", Value: []byte("1")}
+				yield(row, nil)
+				sh.eventually("the first row is written", func() bool { return work.Counts.Copied.Load() == 1 })
+				replace()
+				yield(row, nil)
+			}))
+			sh.mustExport(nil, "--table=prices", "--prefix=half")
+			sh.run("scan", "", "--all", "--after", scanCursor, "--table=prices").fails(2, "unknown_table")
+			sh.run("changes", "--after", feedCursor, "--table=prices").fails(2, "cursor_too_old")
+
+			work.Rate = 1 // Its pages are a second apart.
+			mustFail("an export", work.Export(t.Context(), "", onFirstRow{rowfile.JSONLines.NewWriter(io.Discard), sync.OnceFunc(replace)}))
+		})
+	}
+}
+
+type onFirstRow struct {
+	rowfile.Writer
+	do func()
+}
+
+func (w onFirstRow) Write(row rowfile.Row) error {
+	w.do()
+	return w.Writer.Write(row)
 }

@@ -5,6 +5,7 @@ package transfer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -22,8 +23,14 @@ type Transfer struct {
 	// IfAbsent makes an import leave the keys that exist as they are.
 	IfAbsent bool
 
-	// Progress is told how many more rows are done, and how many of those an import left as they were. Calls may be concurrent.
-	Progress func(rows, kept int)
+	Counts *Counts // They rise as it goes.
+}
+
+// Counts say what has become of the rows so far.
+type Counts struct {
+	Copied  atomic.Int64
+	Kept    atomic.Int64 // An import left their keys as they were, because of IfAbsent.
+	Expired atomic.Int64 // An import found that their time had passed.
 }
 
 // segments is how many pages an export asks for at once. That reaches 400,000 rows a second at a distance of 80 ms.
@@ -33,8 +40,11 @@ func (t Transfer) options(more ...client.Option) []client.Option {
 	return append(append(more, client.Batch()), t.Options...)
 }
 
-// Export writes every key with a prefix that exists throughout, exactly once. It is not a snapshot.
+// Export writes every key with a prefix that exists throughout, exactly once. It is not a snapshot. It fails if the table is
+// dropped meanwhile.
 func (t Transfer) Export(ctx context.Context, prefix string, file rowfile.Writer) error {
+	t.Table = t.Table.Pinned()
+
 	// Pages are spaced evenly, full or not, so that other requests never wait behind many.
 	pageRows := min(t.Rate, client.MaxScanLimit)
 	pages := rate.NewLimiter(rate.Limit(t.Rate)/rate.Limit(pageRows), 1)
@@ -47,7 +57,7 @@ func (t Transfer) Export(ctx context.Context, prefix string, file rowfile.Writer
 				return err
 			}
 		}
-		t.Progress(len(items), 0)
+		t.Counts.Copied.Add(int64(len(items)))
 		return nil
 	}
 	scans, ctx := errgroup.WithContext(ctx)

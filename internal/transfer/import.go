@@ -29,7 +29,9 @@ type importer struct {
 
 // Import puts each row. If a key occurs twice, the later row stays. So importing the same rows again, after a failure,
 // leaves the table as one whole import would. It slows down while the fleet is busy, and returns once no write is under way.
+// It fails if the table is dropped meanwhile.
 func (t Transfer) Import(ctx context.Context, rows iter.Seq2[rowfile.Row, error]) error {
+	t.Table = t.Table.Pinned()
 	im := &importer{Transfer: t, ctx: ctx, window: newWindow(slices.Contains(t.Options, client.WaitRemote())), options: t.options()}
 	if t.IfAbsent {
 		im.condition = client.IfAbsent()
@@ -54,17 +56,31 @@ func (im *importer) send(rows iter.Seq2[rowfile.Row, error]) error {
 		sent++
 		im.put(row)
 	}
+	if sent == 0 { // Only a request shows that there is such a table.
+		_, err := im.Table.Get(im.ctx, "any key")
+		return err
+	}
 	return nil
 }
 
 // put writes a row that has entered the window.
 func (im *importer) put(row rowfile.Row) {
-	op, began := client.Put(row.Key, row.Value, client.AllowEmpty(), client.Until(row.Expires), im.condition), time.Now()
+	began, condition := time.Now(), im.condition
+
+	// A row that has expired must not remove a live key. It is still sent, since this machine's clock may be ahead.
+	looksExpired := !row.Expires.IsZero() && !row.Expires.After(began)
+	if looksExpired {
+		condition = client.IfAbsent()
+	}
+	op := client.Put(row.Key, row.Value, client.AllowEmpty(), client.Until(row.Expires), condition)
 	im.Table.Start(im.ctx, []client.Op{op}, im.options, func(result client.Result, err error) {
-		if err == nil {
-			im.Progress(1, 0)
-		} else if errors.Is(err, client.ErrConditionFailed) {
-			im.Progress(1, 1)
+		keyExists := errors.Is(err, client.ErrConditionFailed)
+		if looksExpired && (keyExists || err == nil && row.Expires.UnixMicro() <= int64(result.Version)) {
+			im.Counts.Expired.Add(1)
+		} else if err == nil {
+			im.Counts.Copied.Add(1)
+		} else if keyExists {
+			im.Counts.Kept.Add(1)
 		} else if after, ok := retryAfter(err); ok && im.window.mayRetry() {
 			time.AfterFunc(after, func() { im.put(row) })
 			return

@@ -12,9 +12,6 @@ import (
 // alterTable changes a table of a cell that stands alone. A range's leader goes by its own node's map, so every node that
 // answers is made to fetch that.
 func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (spec adminapi.TableSpec, _ error) {
-	if err := m.checkFeed(change.Feed); err != nil {
-		return spec, err
-	}
 	if err := m.askForChange(ctx, adminapi.MethodAlterTable.Name, change); err != nil {
 		return spec, err
 	}
@@ -25,14 +22,6 @@ func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (s
 	m.refreshEveryNode(ctx)
 	table, _ := current.Table(change.Name)
 	return adminapi.SpecOfCellTable(table), nil
-}
-
-// checkFeed keeps feeds off, because one can leave out acknowledged changes. See journal/6100.
-func (m *Member) checkFeed(retention *adminapi.Millis) error {
-	if retention != nil && *retention != 0 && !m.cfg.Unfinished {
-		return adminapi.ErrUnfinished("a change feed")
-	}
-	return nil
 }
 
 // DropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.

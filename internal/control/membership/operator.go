@@ -107,9 +107,6 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 	if err := spec.CheckForLoneCell(m.cfg.Cell); err != nil {
 		return nil, err
 	}
-	if err := m.checkFeed(&spec.Feed); err != nil {
-		return nil, err
-	}
 	return m.provideTable(ctx, "create-table", spec)
 }
 

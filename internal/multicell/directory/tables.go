@@ -102,10 +102,7 @@ func (d *draft) checkTable(table fleet.Table) error {
 	if err := (adminapi.TableSpec{Name: table.Name, Replicas: table.Replicas, Shards: table.Shards, Keep: adminapi.MillisOf(table.Keep)}).Check(); err != nil {
 		return err
 	}
-	// A feed can miss changes, and writes that wait by their table's policy can crowd out all others. See journal/6100.
-	if !d.unfinished && table.Feed.On() {
-		return adminapi.ErrUnfinished("a table's feed")
-	}
+	// Writes that wait by their table's policy can crowd out all others. See journal/6100.
 	if !d.unfinished && table.WaitRemote {
 		return adminapi.ErrUnfinished("a table whose every write waits for the standby")
 	}

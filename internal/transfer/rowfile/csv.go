@@ -27,17 +27,22 @@ const escapedMark = "yes"
 
 type csvWriter struct{ records *csv.Writer }
 
-func newCSVWriter(w io.Writer) csvWriter {
+func newCSVWriter(w io.Writer, separator rune) csvWriter {
 	records := csv.NewWriter(bufio.NewWriterSize(w, 64<<10))
+	records.Comma = separator
 	_ = records.Write(columnNames[:]) // It is only buffered.
 	return csvWriter{records}
 }
 
 func (w csvWriter) Write(row Row) error {
 	record := [columnCount]string{row.Key, string(row.Value), row.expiry()}
+	awkward := ""
+	if w.records.Comma == '\t' {
+		awkward = awkwardBesideTabs
+	}
 	for _, column := range []int{keyColumn, valueColumn} {
-		if needsEscape(record[column]) {
-			record[column], record[escapedColumn] = escape(record[column]), escapedMark
+		if needsEscape(record[column], awkward) {
+			record[column], record[escapedColumn] = escape(record[column], awkward), escapedMark
 		}
 	}
 	return w.records.Write(record[:])
@@ -49,40 +54,20 @@ func (w csvWriter) Flush() error {
 }
 
 func readCSV(r io.Reader, yield func(Row) bool) error {
-	limited := &io.LimitedReader{R: r, N: maxRowText}
-	text := bufio.NewReader(limited)
-	records := csv.NewReader(text)
-	records.FieldsPerRecord, records.ReuseRecord = -1, true
-	start, err := text.Peek(256)
-	if err != nil && err != io.EOF {
-		return err
-	}
-	records.Comma = separatorOf(string(start))
-	var columns header
-	for line := 1; ; line++ {
-		limited.N = maxRowText
-		record, err := records.Read()
-		malformed, isMalformed := errors.AsType[*csv.ParseError](err)
-		switch {
-		case err == io.EOF && limited.N > 0:
-			return nil
-		case isMalformed:
-			line, err = malformed.StartLine, malformed.Err
-		case err == nil:
-			line, _ = records.FieldPos(0)
-		case err != io.EOF:
-			return err
-		}
+	records := recordReader{text: bufio.NewReaderSize(r, 64<<10)}
+	var columns *header
+	for {
+		record, line, err := records.next()
 		var row Row
 		switch {
-		case limited.N == 0:
-			err = errTooLong
-		case err != nil || isBlank(record):
-		case slices.ContainsFunc(record, isBinary):
-			err = errNotUTF8
-		case columns == nil && record[0] == "sep=": // Some programs name their separator above the header.
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case isBlank(record):
+		case columns == nil && record[0].text == "sep=": // Some programs name their separator above the header.
 		case columns == nil:
-			columns, err = parseHeader(record)
+			columns, err = parseHeader(record, records.separator)
 		default:
 			if row, err = columns.parseRow(record); err == nil && !yield(row) {
 				return nil
@@ -94,53 +79,57 @@ func readCSV(r io.Reader, yield func(Row) bool) error {
 	}
 }
 
-// separatorOf returns the first separator in a file. Spreadsheets use semicolons where the comma is the decimal mark.
-func separatorOf(start string) rune {
-	if i := strings.IndexAny(start, ",;\t"); i >= 0 {
-		return rune(start[i])
-	}
-	return ','
-}
-
-func isBlank(record []string) bool {
-	return !slices.ContainsFunc(record, func(field string) bool { return field != "" })
+func isBlank(record []field) bool {
+	return !slices.ContainsFunc(record, func(f field) bool { return f.text != "" && (f.quoted || strings.TrimSpace(f.text) != "") })
 }
 
 func isBinary(field string) bool { return !utf8.ValidString(field) || strings.Contains(field, "\x00") }
 
-// A header says which column each field of a record is, or has -1 for a field with no name.
-type header []int
+// A header is what the first line says of the rows.
+type header struct {
+	dialect
+	columns []int // Which column each field of a record is, or -1 for a field with no name.
+}
 
-func parseHeader(record []string) (h header, _ error) {
-	for _, field := range record {
-		name := strings.ToLower(strings.TrimSpace(field))
-		column := slices.Index(columnNames[:], name)
+// columnNamed returns -1 if no column has the name.
+func columnNamed(name string) int {
+	return slices.IndexFunc(columnNames[:], func(known string) bool { return strings.EqualFold(known, name) })
+}
+
+func parseHeader(record []field, separator byte) (*header, error) {
+	h := &header{dialect: dialectOf(record, separator)}
+	for _, f := range record {
+		column := columnNamed(f.text)
 		switch {
-		case strings.Contains(name, "\r"):
-			return nil, errors.New("its lines end with a bare carriage return; save it as CSV in UTF-8, and not for the Macintosh")
-		case column < 0 && name != "":
-			return nil, fmt.Errorf("the first line must name the columns key, value and perhaps expires, and %.40q is none of them", field)
-		case column >= 0 && slices.Contains(h, column):
-			return nil, fmt.Errorf("two columns are called %s", name)
+		case column < 0 && f.text != "":
+			return nil, fmt.Errorf("the first line must name the columns key, value and perhaps expires, and %.40q is none of them", f.text)
+		case column >= 0 && slices.Contains(h.columns, column):
+			return nil, fmt.Errorf("two columns are called %s", columnNames[column])
 		}
-		h = append(h, column)
+		h.columns = append(h.columns, column)
 	}
-	if !slices.Contains(h, keyColumn) || !slices.Contains(h, valueColumn) {
+	if !slices.Contains(h.columns, keyColumn) || !slices.Contains(h.columns, valueColumn) {
 		return nil, errors.New("the first line must name the columns key and value")
 	}
 	return h, nil
 }
 
-func (h header) parseRow(record []string) (_ Row, err error) {
+func (h *header) parseRow(record []field) (_ Row, err error) {
+	if err := h.checkIsData(record); err != nil {
+		return Row{}, err
+	}
 	var fields [columnCount]string
-	for i, field := range record {
-		if i < len(h) && h[i] >= 0 {
-			fields[h[i]] = field
-		} else if field != "" {
-			return Row{}, fmt.Errorf("field %d is in no column; put quotes around a value that holds the separator", i+1)
+	for i, f := range record {
+		if i < len(h.columns) && h.columns[i] >= 0 {
+			fields[h.columns[i]], err = h.textOf(f, i)
+		} else if f.text != "" {
+			err = fmt.Errorf("field %d is in no column; put quotes around a value that holds the separator", i+1)
+		}
+		if err != nil {
+			return Row{}, err
 		}
 	}
-	for _, missing := range h[min(len(record), len(h)):] {
+	for _, missing := range h.columns[min(len(record), len(h.columns)):] {
 		if missing == keyColumn || missing == valueColumn {
 			return Row{}, fmt.Errorf("it has no %s", columnNames[missing])
 		}

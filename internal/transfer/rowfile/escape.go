@@ -10,12 +10,23 @@ import (
 	"unicode/utf8"
 )
 
-// A field of a CSV file is escaped if a spreadsheet would run it as a formula, or if CSV cannot carry its bytes. It then
+// A field of a CSV file is escaped if a spreadsheet would run it as a formula, or if a reader could mistake it. It then
 // starts with an apostrophe, which spreadsheets take for text, and has %XX for each awkward byte. Only a row that is marked
 // as escaped is read so, and an apostrophe in any other is just that.
 
-func needsEscape(field string) bool {
-	if isBinary(field) || strings.Contains(field, "\r") || strings.HasPrefix(field, "'") {
+// awkwardBesideTabs are the characters on which the readers of tab-separated files disagree.
+const awkwardBesideTabs = "\t\n\"\\"
+
+func needsEscape(field, awkward string) bool {
+	if isBinary(field) || strings.ContainsAny(field, "\r"+awkward) || field == `\N` {
+		return true
+	}
+	for _, start := range [...]string{"'", byteOrderMark, commentMark} {
+		if strings.HasPrefix(field, start) {
+			return true
+		}
+	}
+	if first, _ := utf8.DecodeRuneInString(field); awkward != "" && unicode.IsSpace(first) { // It would get quotes.
 		return true
 	}
 	visible := strings.TrimLeftFunc(field, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
@@ -26,11 +37,11 @@ func needsEscape(field string) bool {
 	return err != nil
 }
 
-func escape(field string) string {
+func escape(field, awkward string) string {
 	escaped := []byte{'\''}
 	for len(field) > 0 {
 		r, size := utf8.DecodeRuneInString(field)
-		if r < ' ' || r == '%' || r == utf8.RuneError && size == 1 {
+		if r < ' ' || r == '%' || strings.ContainsRune(awkward, r) || r == utf8.RuneError && size == 1 {
 			escaped = fmt.Appendf(escaped, "%%%02X", field[0])
 		} else {
 			escaped = append(escaped, field[:size]...)

@@ -1,5 +1,5 @@
-// Package rowfile reads and writes files of keys and values, as JSON Lines or CSV. Any bytes and expiries survive the
-// round trip. A file is read rightly or refused with its line. docs/export.md describes both formats.
+// Package rowfile reads and writes files of keys and values, as JSON Lines, CSV or TSV. Any bytes and expiries survive the
+// round trip. A file is read rightly or refused with its line. docs/export.md describes the formats.
 package rowfile
 
 import (
@@ -31,12 +31,16 @@ type Format string
 const (
 	JSONLines Format = "jsonl"
 	CSV       Format = "csv"
+	TSV       Format = "tsv" // It is read as CSV is, since the first line shows the separator.
 )
+
+// IsValid reports whether f is one of the formats.
+func (f Format) IsValid() bool { return f == JSONLines || f == CSV || f == TSV }
 
 // FormatOf returns the format that a file's name suggests.
 func FormatOf(name string) Format {
-	if strings.EqualFold(filepath.Ext(name), ".csv") {
-		return CSV
+	if f := Format(strings.ToLower(strings.TrimPrefix(filepath.Ext(name), "."))); f.IsValid() {
+		return f
 	}
 	return JSONLines
 }
@@ -49,8 +53,11 @@ type Writer interface {
 
 // NewWriter returns a Writer of the format.
 func (f Format) NewWriter(w io.Writer) Writer {
-	if f == CSV {
-		return newCSVWriter(w)
+	switch f {
+	case CSV:
+		return newCSVWriter(w, ',')
+	case TSV:
+		return newCSVWriter(w, '\t')
 	}
 	return newJSONWriter(w)
 }
@@ -58,7 +65,7 @@ func (f Format) NewWriter(w io.Writer) Writer {
 // Read yields the rows of a file, and stops after an error. A table can store each row that it yields.
 func (f Format) Read(r io.Reader) iter.Seq2[Row, error] {
 	read := readJSON
-	if f == CSV {
+	if f != JSONLines {
 		read = readCSV
 	}
 	return func(yield func(Row, error) bool) {
@@ -90,13 +97,24 @@ func newRow(key string, value []byte, expires string) (row Row, err error) {
 	row = Row{Key: key, Value: value}
 	put := kv.Op{Kind: kv.Put, Key: []byte(key), Value: value}
 	if expires != "" {
-		if row.Expires, err = time.Parse(time.RFC3339, expires); err != nil {
+		if row.Expires, err = parseTime(expires); err != nil {
 			return row, fmt.Errorf("expires must be a time with its zone, such as 2030-01-02T15:04:05Z, and not %.40q", expires)
 		}
 		put.Until = kv.TimestampOf(row.Expires)
 	}
 	cmd := kv.Command{Ops: []kv.Op{put}}
 	return row, cmd.Validate()
+}
+
+// parseTime reads RFC 3339, and the forms of it that databases write: with a space for the T, and a shorter zone.
+func parseTime(text string) (t time.Time, err error) {
+	text = strings.Replace(strings.Replace(text, " UTC", "Z", 1), "T", " ", 1)
+	for _, zone := range [...]string{"Z07:00", "Z07", "Z0700", " Z07:00", " Z0700"} {
+		if t, err = time.Parse(time.DateTime+zone, text); err == nil {
+			break
+		}
+	}
+	return t, err
 }
 
 func (r Row) expiry() string {

@@ -46,7 +46,7 @@ func write(t rapid.TB, format rowfile.Format, rows ...rowfile.Row) string {
 }
 
 func TestAnyRowsSurviveTheRoundTrip(t *testing.T) {
-	pieces := strings.Split("a|é|'|\"|,|;|\t|\r|\n|\x00|\xff|%|%41|=|-|5| |\\|\ufeff|\ufffd|\u2028", "|")
+	pieces := strings.Split("a|é|'|\"|,|;|\t|\r|\n|\x00|\xff|%|%41|=|-|5| |\\|\ufeff|\ufffd|\u2028|\\N|n|# |--|key|value|\u00a0", "|")
 	text := rapid.Map(rapid.SliceOfN(rapid.SampledFrom(pieces), 0, 5), func(parts []string) string { return strings.Join(parts, "") })
 	anyRow := rapid.Custom(func(t *rapid.T) rowfile.Row {
 		row := rowfile.Row{Key: text.Filter(func(s string) bool { return s != "" }).Draw(t, "key"), Value: []byte(text.Draw(t, "value"))}
@@ -61,7 +61,7 @@ func TestAnyRowsSurviveTheRoundTrip(t *testing.T) {
 		for _, row := range rows {
 			want = append(want, show(row))
 		}
-		for _, format := range []rowfile.Format{rowfile.JSONLines, rowfile.CSV} {
+		for _, format := range []rowfile.Format{rowfile.JSONLines, rowfile.CSV, rowfile.TSV} {
 			file := write(t, format, rows...)
 			if got, err := read(format, file); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("%q was read as %q, and %v", file, got, err)
@@ -89,7 +89,10 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	for format, files := range map[rowfile.Format][]string{
 		rowfile.CSV: {
 			"key,value\na,1\nb," + quoted,
-			"\ufeffKey, Value\r\na,1\r\nb,\"x,\"\"y\"\"\r\nz\"\r\n",
+			"\ufeffKey, Value\r\na,1\r\nb,\"x,\"\"y\"\"\nz\"\r\n",
+			"key,value\r\r\na,1\r\r\n   \r\r\n\t\r\r\nb," + quoted,
+			"value, key\n1,   a\n" + quoted + ", b\n",
+			"key  | value\na    | 1\nb    | " + quoted,
 			"\"key\";\"value\"\na;1\nb;" + quoted,
 			"sep=;\nkey;value\na;1\nb;" + quoted,
 			"value,key,,\n1,a,,\n,,,\n\n" + quoted + ",b,,\n,,,\n",
@@ -113,6 +116,36 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestAFieldHasExactlyTheBytesThatItsWriterMeant(t *testing.T) {
+	for file, want := range map[string]string{
+		"key,value\r\na,\"1\r\n2\r3\"\r\n":     "a=1\r\n2\r3",
+		"key,value\n a , 1 \n":                 " a = 1 ",
+		"key, value\na, \" 1 \"\n":             "a= 1 ",
+		"key,value\n24\",5\"\"x\n":             `24"=5""x`,
+		"key,value\na,\"1\nb,2\"\n":            "a=1\nb,2",
+		"key,value\n#fff,C:\\new\n":            `#fff=C:\new`,
+		"key\tvalue\na\t\"1, 2\"\n":            "a=1, 2",
+		"\"key\"\t\"value\"\n\"a\"\t\"1\"\n":   "a=1",
+		"key,value,expires\nkey,value,\n":      "key=value",
+		"key\tvalue\na\t{\"b\":\"C:\\Users\"}": `a={"b":"C:\Users"}`,
+
+		"key,value,expires\na,1,2030-01-02 15:04:05.5+01":  "a=1 until 1893593045500000",
+		"key,value,expires\na,1,2030-01-02 14:04:05.5 UTC": "a=1 until 1893593045500000",
+	} {
+		if got, err := read(rowfile.CSV, file); err != nil || !slices.Equal(got, []string{want}) {
+			t.Errorf("%q was read as %q, and %v", file, got, err)
+		}
+	}
+}
+
+func TestAFilesNameSuggestsItsFormat(t *testing.T) {
+	for name, want := range map[string]rowfile.Format{"a.CSV": rowfile.CSV, "a.tsv": rowfile.TSV, "a.json": rowfile.JSONLines, "csv": rowfile.JSONLines} {
+		if got := rowfile.FormatOf(name); got != want {
+			t.Errorf("%s is taken for %s", name, got)
+		}
+	}
+}
+
 func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 	const header, good = "key,value\n", `{"key":"a","value":"1"}` + "\n"
 	for format, files := range map[rowfile.Format]map[string]string{
@@ -126,7 +159,21 @@ func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 			header + "a,1,50":             "line 2: field 3 is in no column",
 			header + "\na":                "line 3: it has no value",
 			header + ",1":                 "line 2: the key is empty",
-			header + "a,\"1\nb,2\n":       "line 2: extraneous or missing",
+			header + "a,\"1\nb,2\n":       "line 2: a quote is never closed",
+
+			header + "a,\"1\"2":                       "line 2: text follows a closing quote",
+			header + "a, \"1\"":                       "line 2: field 2 has spaces outside its quotes",
+			header + "a,1\rb":                         "line 2: it has a bare carriage return",
+			header + "a,1\nValue,Key\n":               "line 3: it names the columns again",
+			header + "a,1\n\ufeff\"key\",\"value\"\n": "line 3: it names the columns again",
+			header + "a,1\n\ufeffb,2\n":               "line 3: it begins with a byte order mark",
+			header + "# prices, in cents\n":           "line 2: it looks like a comment",
+			header + "---,-----\na,1\n":               "line 2: it is a rule",
+			header + "a,\\N":                          "line 2: field 2 is \\N",
+			"key, value\na , 1":                       "line 2: field 1 has spaces that may be padding",
+			"key\tvalue\na\t\"big\nb\t1\nc\t24\"\n":   "line 2: a quote here is closed in a later line",
+			"key\tvalue\na\t\"yes\"\n":                "line 2: field 2 needs no quotes",
+			"key\tvalue\na\t1\\n2\n":                  "line 2: field 2 has a backslash",
 
 			header + "a,\"" + strings.Repeat("b,2\n", 2<<20): "line 2: its row goes on",
 			header + "a," + strings.Repeat("v", 1<<20+1):     "line 2: the value has 1048577 bytes",

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/cmd/cellstone/internal/outfile"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout/celltarget"
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -174,7 +175,7 @@ func (a *app) publish(result *checkout.Result, out benchOutput) error {
 	})
 	if out.file != "" {
 		text, encodeErr := json.Marshal(result)
-		err = errors.Join(err, encodeErr, os.WriteFile(out.file, text, 0o644))
+		err = errors.Join(err, encodeErr, outfile.Write(out.file, text, 0o644))
 	}
 	if !result.Correct {
 		return cannot("call the run correct", fail(exitFailed, "not_correct", "the first finding is %s", result.Findings[0].Check))
@@ -187,11 +188,12 @@ func checkWritable(path string) error {
 	if path == "" {
 		return nil
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	file, err := outfile.Create(path, 0o644)
 	if err != nil {
 		return badUsage("%v", err)
 	}
-	return file.Close()
+	file.Close()
+	return nil
 }
 
 func benchFailure(err error) error {

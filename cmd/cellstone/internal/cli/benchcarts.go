@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime/debug"
 	"slices"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/cmd/cellstone/internal/outfile"
 	"github.com/cellstone/cellstone/internal/lab/workload/carts"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -109,7 +109,7 @@ func (a *app) benchCarts(ctx context.Context, b *cartsBench, file string) (err e
 	err = a.print(shown, func(w io.Writer) { fmt.Fprint(w, result) })
 	if file != "" {
 		text, encodeErr := json.Marshal(result)
-		err = errors.Join(err, encodeErr, os.WriteFile(file, text, 0o644))
+		err = errors.Join(err, encodeErr, outfile.Write(file, text, 0o644))
 	}
 	if !result.Correct {
 		return cmp.Or(checkErr, cannot("call the run correct", fail(exitFailed, "not_correct", "%s", result.Findings[0])))

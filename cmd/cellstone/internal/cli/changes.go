@@ -11,10 +11,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/cmd/cellstone/internal/outfile"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
@@ -101,25 +101,21 @@ func (r *changesRun) options() (client.FeedOptions, error) {
 	return options, nil
 }
 
-// printWhole prints one object. Its notices of dropped changes are about earlier runs, so it ends before any later notice.
+// printWhole prints one object.
 func (r *changesRun) printWhole(ctx context.Context, feed *client.Feed) error {
 	var whole client.ChangeBatch
-	cursor := feed.Cursor()
-	for size := 0; !whole.CaughtUp && size < maxListedBytes; cursor = feed.Cursor() {
+	for size := 0; !whole.CaughtUp && size < maxListedBytes; {
 		batch, err := feed.Next(ctx)
 		if err = errors.Join(err, batch.Stalled); err != nil {
 			return err
 		}
-		if len(batch.Dropped) > 0 && len(whole.Changes) > 0 {
-			break
-		}
-		whole.Dropped, whole.Changes, whole.CaughtUp = append(whole.Dropped, batch.Dropped...), append(whole.Changes, batch.Changes...), batch.CaughtUp
+		whole.Append(batch)
 		for _, c := range batch.Changes {
 			const overhead = 128
 			size += len(c.Key) + len(c.Value) + overhead
 		}
 	}
-	return r.print(whole, cursor)
+	return r.print(whole, feed.Cursor())
 }
 
 func (r *changesRun) printEach(ctx context.Context, feed *client.Feed) (err error) {
@@ -165,7 +161,7 @@ func (r *changesRun) print(batch client.ChangeBatch, cursor client.FeedCursor) e
 	if err := r.app.stdout.Sync(); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(r.cursorFile, []byte(cursor+"\n"), 0o600); err != nil {
+	if err := outfile.Write(r.cursorFile, []byte(cursor+"\n"), 0o600); err != nil {
 		return fail(exitOutput, "cursor_not_stored", "%v", err)
 	}
 	return nil
@@ -207,6 +203,6 @@ func writeChanges(to io.Writer, batch client.ChangeBatch) {
 		case c.Scanned:
 			what = "scanned"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\n", what, c.Key, c.Value)
+		fmt.Fprintf(w, "%s\t%s\t%s\n", what, listed(c.Key), listed(string(c.Value)))
 	}
 }

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -47,6 +50,17 @@ func (w *checkedWriter) Sync() error {
 	}
 	w.note(err)
 	return w.err
+}
+
+// isFile reports whether a name leads to where the output goes, as /dev/stdout does.
+func (w *checkedWriter) isFile(name string) bool {
+	file, isFile := w.to.(*os.File)
+	if !isFile {
+		return false
+	}
+	own, _ := file.Stat()
+	named, _ := os.Stat(name)
+	return os.SameFile(own, named)
 }
 
 // Err returns the first failure, if there has been one.
@@ -103,6 +117,16 @@ func columns[T any](w io.Writer, heading string, rows []T, cells func(T) []any) 
 		fmt.Fprintln(table, strings.Join(texts, "\t"))
 	}
 	table.Flush()
+}
+
+// listed returns a key or a value as one field of a line. It is quoted, as in Go, if it could be taken for more than one, or
+// for one that is quoted.
+func listed(text string) string {
+	isOdd := func(r rune) bool { return r == utf8.RuneError || !unicode.IsGraphic(r) }
+	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, isOdd) {
+		return strconv.Quote(text)
+	}
+	return text
 }
 
 // list keeps an empty list from appearing in JSON as null.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -8,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -174,12 +173,10 @@ func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
 // unambiguous quotes a key or a value that could be taken for another field, another line or a note in parentheses.
 // After --forget, the text may be the only copy of the write.
 func unambiguous(b []byte) string {
-	text := string(b)
-	isOdd := func(r rune) bool { return r == utf8.RuneError || !unicode.IsGraphic(r) }
-	if strings.ContainsFunc(text, isOdd) || strings.HasPrefix(text, `"`) || strings.HasPrefix(text, "(") {
-		return strconv.Quote(text)
+	if bytes.HasPrefix(b, []byte("(")) {
+		return strconv.Quote(string(b))
 	}
-	return text
+	return listed(string(b))
 }
 
 func droppedFields(dropped []adminapi.DroppedWrite) []fields {

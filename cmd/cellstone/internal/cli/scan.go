@@ -29,7 +29,7 @@ func (a *app) scanCommand() *cobra.Command {
 			if last = item.Key; a.json {
 				items = append(items, keyedFields(item.Key, item))
 			} else {
-				fmt.Fprintf(a.stdout, "%s\t%s\n", item.Key, item.Value)
+				fmt.Fprintf(a.stdout, "%s\t%s\n", listed(item.Key), listed(string(item.Value)))
 			}
 		})
 		if err != nil {
@@ -55,6 +55,7 @@ func (a *app) scanCommand() *cobra.Command {
 func scan(
 	ctx context.Context, table *client.Table, prefix string, from client.Option, limit uint, opts []client.Option, visit func(client.Item),
 ) (sum client.Result, err error) {
+	table = table.Pinned()
 	for seen := uint(0); limit == 0 || seen < limit; {
 		size := uint(client.MaxScanLimit)
 		if limit > 0 {

@@ -6,17 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/cmd/cellstone/internal/outfile"
 	"github.com/cellstone/cellstone/internal/transfer"
 	"github.com/cellstone/cellstone/internal/transfer/rowfile"
 )
@@ -30,7 +27,7 @@ type transferRun struct {
 	rate           int
 	ifAbsent       bool
 
-	rows, kept atomic.Int64
+	counts transfer.Counts
 }
 
 func (a *app) exportCommand() *cobra.Command {
@@ -60,24 +57,18 @@ is -, and pipes are written as they are read. After a failure, run it again.`,
 }
 
 func (r *transferRun) command(cmd *cobra.Command, run func(context.Context, transfer.Transfer, string, rowfile.Format) error) *cobra.Command {
-	cmd.Flags().StringVar(&r.format, "format", "", "the file's `kind`, jsonl or csv (default: csv if its name ends in .csv)")
+	cmd.Flags().StringVar(&r.format, "format", "", "the file's `kind`, jsonl, csv or tsv (default: what its name ends in, or jsonl)")
 	cmd.Flags().IntVar(&r.rate, "rate", 250_000, "the most `rows` in a second")
 	return r.app.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		format := cmp.Or(rowfile.Format(r.format), rowfile.FormatOf(args[0]))
 		switch {
-		case !r.app.unfinished: // An import can store other data than its file has, and an export can lack rows. See journal/6100.
-			return adminapi.ErrUnfinished(cmd.Name())
-		case format != rowfile.JSONLines && format != rowfile.CSV:
-			return badUsage("--format is jsonl or csv, and not %q", format)
+		case !format.IsValid():
+			return badUsage("--format is jsonl, csv or tsv, and not %q", format)
 		case r.rate < 1:
 			return badUsage("--rate must be above zero")
 		}
 		defer debug.SetGCPercent(debug.SetGCPercent(600)) // The heap is so small that it would be collected every few thousand rows.
-		count := func(rows, kept int) {
-			r.rows.Add(int64(rows))
-			r.kept.Add(int64(kept))
-		}
-		return run(ctx, transfer.Transfer{Table: table, Options: r.options(), Rate: r.rate, IfAbsent: r.ifAbsent, Progress: count}, args[0], format)
+		return run(ctx, transfer.Transfer{Table: table, Options: r.options(), Rate: r.rate, IfAbsent: r.ifAbsent, Counts: &r.counts}, args[0], format)
 	})
 }
 
@@ -94,7 +85,7 @@ func (r *transferRun) withProgress(work func() error) error {
 			case <-done:
 				return
 			case <-ticks:
-				rows := r.rows.Load()
+				rows := r.counts.Copied.Load() + r.counts.Kept.Load() + r.counts.Expired.Load()
 				r.app.progress(fmt.Sprintf("%s so far, at %.0f a second", count(rows, "row"), float64(rows-shown)/every.Seconds()))
 				shown = rows
 			}
@@ -110,36 +101,23 @@ func (r *transferRun) export(ctx context.Context, t transfer.Transfer, name stri
 		}
 		return out.Sync()
 	}
-	if name == "-" {
+	if name == "-" || r.app.stdout.isFile(name) {
 		r.app.printed = true // The rows are all of the output, so a failure must add no object to them.
 		return write(r.app.stdout)
 	}
-	if err := writeWhole(name, write); err != nil {
-		return err
-	}
-	rows := r.rows.Load()
-	return r.app.say(fields{"file": name, "rows": rows}, "Exported %s to %s.", count(rows, "row"), name)
-}
-
-// writeWhole replaces a file only if write succeeds. A pipe, a device or a link is written in place.
-func writeWhole(name string, write func(*checkedWriter) error) error {
-	if info, err := os.Lstat(name); err == nil && !info.Mode().IsRegular() {
-		file, err := os.OpenFile(name, os.O_WRONLY|os.O_TRUNC, 0)
-		if err != nil {
-			return badUsage("%v", err)
-		}
-		defer file.Close()
-		return write(&checkedWriter{to: file})
-	}
-	file, err := renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithExistingPermissions())
+	file, err := outfile.Create(name, 0o600)
 	if err != nil {
 		return badUsage("%v", err)
 	}
-	defer file.Cleanup()
+	defer file.Close()
 	if err := write(&checkedWriter{to: file.File}); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.Commit(); err != nil {
+		return fail(exitOutput, codeOutputFailed, "%v", err)
+	}
+	rows := r.counts.Copied.Load()
+	return r.app.say(fields{"file": name, "rows": rows}, "Exported %s to %s.", count(rows, "row"), name)
 }
 
 func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
@@ -158,13 +136,15 @@ func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name 
 	if err := r.withProgress(func() error { return t.Import(ctx, format.Read(source)) }); err != nil {
 		return r.importFailure(err)
 	}
-	kept := r.kept.Load()
-	written := r.rows.Load() - kept
+	written, kept, expired := r.counts.Copied.Load(), r.counts.Kept.Load(), r.counts.Expired.Load()
 	text := fmt.Sprintf("Imported %s into table %s", count(written, "row"), t.Table.Name())
 	if kept > 0 {
 		text += fmt.Sprintf(", and kept %s that it had", count(kept, "key"))
 	}
-	return r.app.say(fields{"table": t.Table.Name(), "rows": written, "kept": kept}, "%s.", text)
+	if expired > 0 {
+		text += fmt.Sprintf(", and left out %s that had expired", count(expired, "row"))
+	}
+	return r.app.say(fields{"table": t.Table.Name(), "rows": written, "kept": kept, "expired": expired}, "%s.", text)
 }
 
 // checkRows reads all of a file that can be read again.
@@ -183,7 +163,7 @@ func (r *transferRun) importFailure(err error) error {
 		f.exit, f.code = exitInvalid, "bad_file"
 	}
 	f.requestID = ""
-	if written := r.rows.Load() - r.kept.Load(); written > 0 || f.exit == exitUnknown {
+	if written := r.counts.Copied.Load(); written > 0 || f.exit == exitUnknown {
 		f.exit = exitFailed
 		f.detail += fmt.Sprintf("; the import is unfinished, after at least %s", count(written, "row"))
 		f.advice = "Run it again when that is put right. It is safe to write the same rows twice."

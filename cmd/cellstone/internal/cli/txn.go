@@ -68,7 +68,7 @@ func (a *app) printTxn(steps []txnStep, res client.Result, err error) error {
 		}
 		results = append(results, result)
 		if len(item.Value) > 0 {
-			text = append(text, fmt.Sprintf("%s\t%s", steps[i].Key, item.Value))
+			text = append(text, fmt.Sprintf("%s\t%s", listed(steps[i].Key), listed(string(item.Value))))
 		}
 	}
 	return a.printWrite(res, err, fields{"results": results}, strings.Join(text, "\n"))
