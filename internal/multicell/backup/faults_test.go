@@ -248,6 +248,35 @@ func TestARestoreLeavesKeysWithNoStandbyOnlyIfTheyCanHaveNone(t *testing.T) {
 	}
 }
 
+// A withScratchTable is a fleet that also has a table "scratch", with no standby.
+type withScratchTable struct{ Fleet }
+
+func (f withScratchTable) Call(ctx context.Context, method string, request, reply any) error {
+	err := f.Fleet.Call(ctx, method, request, reply)
+	if layout, ok := reply.(*Layout); ok {
+		layout.Tables = append(layout.Tables, adminapi.TableSpec{Name: "scratch", NoStandby: true})
+	}
+	return err
+}
+
+func TestARestoreUnderANewNameWaitsForThatTablesStandby(t *testing.T) {
+	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "scratch", Replicas: 3, NoStandby: true})
+	bubble.Test(t, func(t *testing.T) {
+		f, began, o := newFailingFleet(), time.Now(), quiet
+		f.before = func(string, eval.Verb) {
+			if time.Since(began) > patience/2 {
+				f.catchUp()
+			}
+		}
+		o.Table, o.As = "scratch", "t"
+		r, err := Plan(t.Context(), withScratchTable{f}, Folder(dir), o)
+		must(t, err)
+		if must(t, r.Run(t.Context())); len(f.standby) == 0 {
+			t.Error("the restore did not wait for the standby")
+		}
+	})
+}
+
 // A busyFleet refuses every other call, as a node does that is at its limit of requests.
 type busyFleet struct {
 	Fleet

@@ -47,9 +47,6 @@ type Checkpoint struct {
 	Saved     time.Time `json:"saved,omitzero"`
 	LastWrite time.Time `json:"last_write,omitzero"`
 	Damaged   bool      `json:"damaged,omitempty"` // Only its ID and its size are known.
-
-	// ReplicaEpoch is the trust epoch that the node's replica of the range has now. Only MethodCheckpoints sets it.
-	ReplicaEpoch uint64 `json:"replica_epoch,omitempty"`
 }
 
 // A CheckpointRequest names its node as a TrustRequest does.
@@ -58,10 +55,6 @@ type CheckpointRequest struct {
 	CellID string `json:"cell_id,omitempty"`
 	ID     string `json:"id,omitempty"`
 	Cursor []byte `json:"cursor,omitempty"` // The last page's Next.
-
-	// ComparedAt is for MethodForgetCheckpoint, if the caller has kept only the rows that their table lacked. It is the
-	// checkpoint's ReplicaEpoch from before that comparison.
-	ComparedAt *uint64 `json:"compared_at,omitempty"`
 }
 
 // A CheckpointPage has some of a checkpoint's rows, even those that have expired. They have no epoch.
