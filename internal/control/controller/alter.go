@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -39,26 +40,34 @@ func (c *Core) putTable(table cell.Table) *cell.Delta {
 	return d
 }
 
+// TableToDrop returns the ID of the table that has a name, or had it and is being dropped. The steps of a drop go by that
+// ID, so that a late repeat of one leaves a new table of the same name alone.
+func (c *Core) TableToDrop(name string) keyspace.TableID {
+	if i := c.dropping(name); i >= 0 {
+		return c.m.Tables[i].ID
+	}
+	table, _ := c.m.Table(name)
+	return table.ID
+}
+
 // DropTable abandons a table's ranges, as a fleet's cell does with a copy. The name stays taken until FreeTableName.
-func (c *Core) DropTable(_ time.Time, req adminapi.DropRequest) (*cell.Delta, error) {
-	table, exists := c.m.Table(req.Name)
-	switch err := req.Check(); {
-	case err != nil || c.dropping(req.Name) >= 0 || req.Watch:
-		return nil, err
-	case !exists:
-		return nil, adminapi.ErrUnknownTable(req.Name)
+func (c *Core) DropTable(_ time.Time, id keyspace.TableID) (*cell.Delta, error) {
+	table, known := c.m.TableByID(id)
+	if !known {
+		return nil, adminapi.Errorf(adminapi.NotFound, "unknown_table", "the cell has gone back to before that table was made")
+	} else if table.Copy {
+		return nil, nil
 	}
 	table.Copy, table.Dropping = true, true
-	return c.putTable(table), nil
+	return c.putTable(c.m.KeepingOnly(table, nil)), nil
 }
 
 // FreeTableName ends a drop. No majority of the table's replicas may still be serving.
-func (c *Core) FreeTableName(_ time.Time, req adminapi.DropRequest) (*cell.Delta, error) {
-	i := c.dropping(req.Name)
-	if i < 0 {
+func (c *Core) FreeTableName(_ time.Time, id keyspace.TableID) (*cell.Delta, error) {
+	table, _ := c.m.TableByID(id)
+	if !table.Dropping {
 		return nil, nil
 	}
-	table := c.m.Tables[i]
 	table.Dropping = false
 	return c.putTable(table), nil
 }

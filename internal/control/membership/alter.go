@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -26,10 +27,17 @@ func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (s
 
 // DropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
 func (m *Member) DropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
-	if !m.cfg.Unfinished { // A late repeat can drop a new table of the same name. See journal/6100.
-		return nil, adminapi.ErrUnfinished("dropping a table")
+	if req.Watch {
+		return nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so a drop needs no watching", m.cfg.Cell)
 	}
-	if err := m.askForChange(ctx, adminapi.MethodDropTable.Name, req); err != nil {
+	var id keyspace.TableID
+	switch err := m.askController(ctx, patiently, "table-to-drop", req.Name, &id); {
+	case err != nil:
+		return nil, errNoController // Nothing has been asked that could change the cell.
+	case id == 0:
+		return nil, adminapi.ErrUnknownTable(req.Name)
+	}
+	if err := m.askForChange(ctx, adminapi.MethodDropTable.Name, id); err != nil {
 		return nil, err
 	}
 	silent := m.refreshEveryNode(ctx)
@@ -37,7 +45,10 @@ func (m *Member) DropTable(ctx context.Context, req adminapi.DropRequest) (admin
 		return nil, adminapi.Errorf(adminapi.Unknown, "not_finished", "table %s is being dropped, but %s and %s do not answer, and may still serve it",
 			req.Name, silent[0].Name, silent[i].Name).Advise("Run this again once the nodes that are down are all in one domain.")
 	}
-	return nil, m.askController(ctx, patiently, "free-table-name", req, nil)
+	if m.askController(ctx, patiently, "free-table-name", id, nil) != nil {
+		return nil, adminapi.Errorf(adminapi.Unknown, "not_finished", "table %s is dropped, but its name may not be free yet", req.Name).Advise("Run this again.")
+	}
+	return nil, nil
 }
 
 // refreshEveryNode returns the nodes that may lack the latest map.

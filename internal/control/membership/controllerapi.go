@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -66,6 +67,7 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 		"remove":                     change(m, core.Remove),
 
 		adminapi.MethodAlterTable.Name: change(m, core.AlterTable),
+		"table-to-drop":                look(m, func(c core, _ time.Time, name string) keyspace.TableID { return c.TableToDrop(name) }),
 		adminapi.MethodDropTable.Name:  change(m, core.DropTable),
 		"free-table-name":              change(m, core.FreeTableName),
 	}
