@@ -13,7 +13,7 @@ import (
 // alterTable changes a table of a cell that stands alone. A range's leader goes by its own node's map, so every node that
 // answers is made to fetch that.
 func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (spec adminapi.TableSpec, _ error) {
-	if err := m.askForChange(ctx, adminapi.MethodAlterTable.Name, change); err != nil {
+	if err := m.askForChange(ctx, adminapi.MethodAlterTable.Name, change, adminapi.CodeNotReady); err != nil {
 		return spec, err
 	}
 	current, err := m.Refresh(ctx)

@@ -378,6 +378,17 @@ func TestAChangeWhoseAnswerWasLostIsNeverDenied(t *testing.T) {
 	})
 }
 
+func TestAnAlterationWhoseAnswerWasLostIsNeverDenied(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(3)
+		operator := f.admin(f.nodes[1])
+		f.must(operator.CreateTable(t.Context(), adminapi.TableSpec{Name: "orders", Replicas: 3}))
+		f.unanswered.Store(new("controller/" + adminapi.MethodAlterTable.Name))
+		_, err := operator.AlterTable(t.Context(), adminapi.TableChange{Name: "orders", Replicas: new(5)})
+		f.wantCode(err, adminapi.Unknown, "too_few_domains")
+	})
+}
+
 func TestCallsFindTheNextController(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(9)

@@ -31,6 +31,8 @@ func (t Template) validateSecrets() error {
 			slices.ContainsFunc(t.Secrets[:i], func(other Secret) bool { return overlap(other.File, s.File) })
 		err = cmp.Or(
 			require(jobName.MatchString(s.Name), field+"name", "%q cannot name a secret", s.Name),
+			requireUTF8(field+"env", s.Env),
+			requireUTF8(field+"file", s.File),
 			require(s.Env != "" || s.File != "", field+"name", "say how the task gets %s, with env or file", s.Name),
 			require(!strings.ContainsAny(s.Env, "=\x00"), field+"env", "%q cannot name a variable", s.Env),
 			require(s.Env == "" || !envTaken, field+"env", "%s is set already", s.Env),

@@ -108,6 +108,7 @@ func (t Template) validate() error {
 		require(t.ImageLogin == "" || t.Image != "" && jobName.MatchString(t.ImageLogin), "image_login", "it is the name of a secret, and goes with an image"),
 		require(!strings.Contains(strings.Join(t.Command, ""), "\x00"), "command", "it cannot hold a NUL"),
 		requireUTF8("command", t.Command...),
+		requireUTF8("image", t.Image),
 		t.validateEnv(),
 		t.validateFiles(),
 		t.validateSecrets(),
