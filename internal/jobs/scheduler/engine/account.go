@@ -98,6 +98,9 @@ func (p *part) account() Account {
 	if p.Final != nil {
 		a.Summary.Counts = *p.Final
 	}
+	if p.isHead() && p.Final == nil {
+		a.Summary.Counts.Queued += max(0, p.Spec.Count-len(p.tasks))
+	}
 	for _, t := range p.tasks[:min(len(p.tasks), p.Spec.Count)] {
 		switch {
 		case t.here():
@@ -178,19 +181,25 @@ func (a *Account) Total(reach Reach) adminapi.JobSummary {
 		*c = *a.EndCounts
 		return s
 	}
-	missing, inTransit := s.Count-c.Queued-c.Running-c.Succeeded-c.Failed-c.Stopped, 0
+	missing, unsent, sent := s.Count-c.Queued-c.Running-c.Succeeded-c.Failed-c.Stopped, 0, 0
 	for id, passed := range a.Passed {
 		unknown := a.unknown(id, passed, reach)
 		c.Unknown += unknown
-		inTransit += passed.Unsent + passed.Sent - max(0, unknown-passed.Delivered)
+		unsent += passed.Unsent
+		sent += passed.Sent - max(0, unknown-passed.Delivered)
 	}
 	// The head may have a returning task already, and then it is not missing.
-	left := max(0, missing-c.Unknown-inTransit)
-	take := func(n int) int { n = min(n, left); left -= n; return n }
-	c.Add(adminapi.TaskCounts{Succeeded: take(a.Returning.Succeeded), Failed: take(a.Returning.Failed), Stopped: take(a.Returning.Stopped)})
-	if !a.IsHead {
-		c.Unknown = left
+	unclaimed := max(0, missing-c.Unknown-unsent)
+	left, unmatched := max(0, unclaimed-sent), 0
+	take := func(n int) int {
+		taken := min(n, left)
+		left, unmatched = left-taken, unmatched+n-taken
+		return taken
 	}
+	c.Add(adminapi.TaskCounts{Succeeded: take(a.Returning.Succeeded), Failed: take(a.Returning.Failed), Stopped: take(a.Returning.Stopped)})
+	// Shares are counted at different moments. So what is left has moved in between, and a task that the head has sent may be
+	// one that is returning.
+	c.Unknown += left + min(unclaimed, sent, unmatched)
 	c.Queued = max(0, s.Count-c.Running-c.Succeeded-c.Failed-c.Stopped-c.Unknown)
 	switch {
 	case s.State.Ended():
