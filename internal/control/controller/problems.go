@@ -134,6 +134,7 @@ func (s *inspection) findProblems(nodes []adminapi.NodeStatus, quorum bool) {
 func (s *inspection) adviseOnWaitsForAbsentNodes(quorum bool) {
 	waiting, awaited := map[cell.NodeID]bool{}, map[cell.NodeID]bool{}
 	subject, about := "ranges have restarted, and wait", cell.RangeID(0)
+	vouchSuffices := true
 	for _, r := range s.troubled {
 		for node, peers := range s.waiting[r.ID] {
 			absent := slices.DeleteFunc(slices.Clone(peers), s.live)
@@ -142,6 +143,7 @@ func (s *inspection) adviseOnWaitsForAbsentNodes(quorum bool) {
 				continue
 			}
 			waiting[node] = true
+			vouchSuffices = vouchSuffices && s.mayTakeVouch(node) && r.HasQuorum(s.mayTakeVouch)
 			for _, id := range absent {
 				awaited[id] = true
 			}
@@ -155,11 +157,17 @@ func (s *inspection) adviseOnWaitsForAbsentNodes(quorum bool) {
 	}
 	nodes, absent := s.names(slices.Sorted(maps.Keys(waiting))), s.names(slices.Sorted(maps.Keys(awaited)))
 	way := fmt.Sprintf("if you cannot, and no disk was restored, emptied or damaged, run `cellstone node vouch %s --not-restored`", strings.Join(nodes, " "))
-	if about == cell.GroupRange && !s.m.Group().HasQuorum(s.live) {
+	if !vouchSuffices {
 		way = "if it is gone for good, see `cellstone node trust --dry-run` for each of " + strings.Join(nodes, ", ")
 	}
 	s.problems.add(codeDistrusted, about, absent, "%s for %s; start what is missing, even with an empty disk, or %s",
 		subject, strings.Join(absent, " and "), way)
+}
+
+// mayTakeVouch reports whether a node is live, and has not found that its disk was emptied or damaged.
+func (s *inspection) mayTakeVouch(node cell.NodeID) bool {
+	report := s.reports[node]
+	return s.live(node) && (report == nil || !report.StatusReport.DiskLost)
 }
 
 func (s *inspection) absent(r cell.Range) []cell.NodeID {

@@ -114,19 +114,21 @@ func TestANodeIsNotStoppedForALearnerThatATrustGaveUp(t *testing.T) {
 }
 
 func TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
-	var reports []controller.Report
-	for node := cell.NodeID(2); node <= 3; node++ {
-		statusReport := w.model.StatusReport(node)
-		statusReport.Replicas[0].WaitsFor = []cell.NodeID{1}
-		reports = append(reports, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
-	}
-	problems := controller.Guess(w.now, w.core.Map(), w.policy, reports).Status(w.now, false).Problems
-	advises := func(p adminapi.Problem) bool {
-		return strings.Contains(p.Message, "waits for n1; start") && strings.Contains(p.Message, "`cellstone node vouch n2 n3 --not-restored`")
-	}
-	if !slices.ContainsFunc(problems, advises) {
-		t.Errorf("status does not say what to do: %+v", problems)
+	for way, emptied := range map[string]cell.NodeID{"`cellstone node vouch n2 n3 --not-restored`": 0, "`cellstone node trust --dry-run`": 3} {
+		w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
+		var reports []controller.Report
+		for node := cell.NodeID(2); node <= 3; node++ {
+			statusReport := w.model.StatusReport(node)
+			statusReport.Replicas[0].WaitsFor, statusReport.DiskLost = []cell.NodeID{1}, node == emptied
+			reports = append(reports, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
+		}
+		problems := controller.Guess(w.now, w.core.Map(), w.policy, reports).Status(w.now, false).Problems
+		advises := func(p adminapi.Problem) bool {
+			return strings.Contains(p.Message, "waits for n1; start") && strings.Contains(p.Message, way)
+		}
+		if !slices.ContainsFunc(problems, advises) {
+			t.Errorf("status does not name %s: %+v", way, problems)
+		}
 	}
 }
 

@@ -209,6 +209,19 @@ func TestStoryADeposedLeaderDoesNotRefillTwoEmptyDisks(t *testing.T) {
 	})
 }
 
+// The node holds every range again, but only as snapshots that may lack writes.
+func TestStoryANodeWithARefilledReplicaTakesNoVouch(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		st.vacate(st.holders(st.watched()), st.watched()) // The metadata range goes on confirming maps.
+		st.wait(2 * time.Second)
+		st.refillFromADeposedLeader(func(a *machine) {
+			st.expect("a had a snapshot", func() bool { return a.replicas()[st.watched().ID].Applied > 0 })
+			st.wait(2 * time.Second)
+			a.process.post(func() { st.must(!a.process.host.VouchForDisk(), "the emptied node took a vouch") })
+		})
+	})
+}
+
 // The power goes once the store has the snapshot, and before the log says where that came from.
 func TestStoryARefilledReplicaIsStillABlankAfterAPowerCut(t *testing.T) {
 	tell(t, plainSettings(6, 3), func(st *stage) {

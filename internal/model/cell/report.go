@@ -15,6 +15,7 @@ type StatusReport struct {
 	Silent   []NodeID              `json:"silent,omitempty"` // Peers that this node cannot hear.
 	DiskFull bool                  `json:"disk_full,omitempty"`
 	DiskHung bool                  `json:"disk_hung,omitempty"` // A write has not returned, though peers may still hear the node.
+	DiskLost bool                  `json:"disk_lost,omitempty"` // The disk is new or was damaged, and has yet to catch up. It takes no vouch.
 	Unfit    bool                  `json:"unfit,omitempty"`     // It is stopping, or its disk is full.
 	Sick     Sickness              `json:"sick,omitempty"`
 	Strain   int                   `json:"strain,omitempty"` // Above zero, writers are being slowed for the store's sake.

@@ -52,9 +52,14 @@ func (h *Host) Seal(processes cell.Processes, save func(*rejoin.Seal)) {
 // VouchForDisk takes an operator's word that this process began with the disk that the node's last one had.
 // Unlike Trust it gives nothing up: each range still needs a majority. It returns false if the node knows better.
 func (h *Host) VouchForDisk() bool {
-	h.diskVouched = h.roster.whole && !h.config.Log.Damaged()
+	h.diskVouched = !h.hasLostDisk()
 	h.followVouch()
 	return h.diskVouched
+}
+
+// hasLostDisk reports whether the node knows that its disk was emptied or damaged, and has yet to catch up.
+func (h *Host) hasLostDisk() bool {
+	return !h.roster.whole || h.config.Log.Damaged() || slices.ContainsFunc(h.roster.seats, func(s *seat) bool { return s.Refilled() })
 }
 
 // forgetLogDamage is a chore. Once every replica has caught up, the disk has all its promises again.
