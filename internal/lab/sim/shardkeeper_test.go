@@ -398,3 +398,31 @@ func TestStoryCartsFetchUnitsWhileOrdersAreFarBehind(t *testing.T) {
 		}
 	})
 }
+
+// No disk has the order, so only an operator may decide that its units are for sale again.
+func TestStoryAShardIsNotReopenedFromOldDisks(t *testing.T) {
+	for name, restoredFirst := range map[string]bool{"restored before the failover": true, "restored after it": false} {
+		t.Run(name, func(t *testing.T) {
+			tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+				sh.victim = sh.cell
+				goBack := sh.cell.prepareRestore()
+				sh.sell(1, nil, true)
+				sh.failOverAfter(func() {
+					if sh.sell(2, nil, false); restoredFirst {
+						goBack()
+						sh.wait(5 * time.Second)
+					}
+				})
+				if restoredFirst {
+					sh.cell.each((*machine).start)
+				} else {
+					goBack()
+				}
+				sh.mustStay(adminapi.ShardClosed, "went back to older data")
+				sh.must(sh.askKeeper(shardkeeper.MethodAcceptLoss).LossAccepted, "the loss was not accepted")
+				sh.mustHaveSold(1)
+				panic(stopped{}) // The usual end of a run checks the salvage against disks that were never put back.
+			})
+		})
+	}
+}

@@ -153,9 +153,11 @@ type RetiredCopy struct {
 	Stated kv.Timestamp `json:"stated,omitempty"`
 
 	// PriorLoss is the span's LossEpoch before that failover, or with ByAdoption before the adoption that retired this standby.
-	// Only the spans of inventories' shards record these.
-	PriorLoss  Epoch `json:"prior_loss,omitempty"`
-	ByAdoption bool  `json:"by_adoption,omitempty"`
+	// HomeWentBack says that the copy's cell was known to be on old disks at that failover, so that the copy may lack writes
+	// which were dropped. Only the spans of inventories' shards record these.
+	PriorLoss    Epoch `json:"prior_loss,omitempty"`
+	ByAdoption   bool  `json:"by_adoption,omitempty"`
+	HomeWentBack bool  `json:"home_went_back,omitempty"`
 
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.

@@ -91,6 +91,17 @@ func sight(r fleet.Report, at time.Duration) sighting {
 	return s
 }
 
+// showsOldDisks reports whether any of the cell's homes has found that it has gone back. That holds of all the cell's disks,
+// whichever record the home had then.
+func (s sighting) showsOldDisks() bool {
+	for _, r := range s.spans {
+		if r.Behind || r.BelowMark || r.Incomplete {
+			return true
+		}
+	}
+	return false
+}
+
 // advancingHolds is how long a routine report still shows that a stream is advancing. Across a saturated link a poll
 // takes too long for status, while reports still come every second or two.
 const advancingHolds = 3 * fleet.RenewEvery

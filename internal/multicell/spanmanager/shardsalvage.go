@@ -24,7 +24,7 @@ func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (pa
 	if err != nil {
 		return page, err
 	}
-	if uncertain || answer.Partial || answer.LacksDeletes || w.unrecordedDeletes || w.Stray {
+	if uncertain || answer.Partial || answer.LacksDeletes || w.unrecordedDeletes || w.Stray || w.HomeWentBack || answer.WentBack {
 		return page, adminapi.Errorf(adminapi.Refused, fleet.CodePartialSalvage,
 			"%s cannot list exactly what was dropped, because its backlog overflowed or it went back to older data", e.config.Name)
 	}

@@ -33,6 +33,9 @@ type Salvaged struct {
 
 	Uncertain bool `json:",omitempty"` // The range has gone back, and also lists writes from before the cut.
 
+	// WentBack says that the range has lost entries that it once had, so that a dropped write may be on no disk.
+	WentBack bool `json:",omitempty"`
+
 	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the new home has, and kept no record of that.
 }
 
@@ -80,6 +83,9 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	}
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut}
 	answer.Uncertain = wentBack || misdirected
+	if f := span.Backlog.follower(s.NewHome); s.NewHome != 0 && f != nil {
+		answer.WentBack = span.BelowMark || f.Ahead || f.Sent < s.Cut
+	}
 	trimmedBeyondCut := min(span.Backlog.Floor, span.Backlog.Last) > cut
 	answer.LacksDeletes = trimmedBeyondCut || misdirected || s.Ahead || s.Whole
 	place := codec.NewReader(s.Place)
