@@ -223,6 +223,7 @@ func (c *modelCell) report() fleet.Report {
 			continue
 		}
 		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: !c.rangesCutOff, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
+		account.Purged = true
 		for _, retiredCopy := range s.RetiredCopies {
 			if retiredCopy.NewHome.Cell == c.name {
 				account.Cuts[retiredCopy.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[retiredCopy.NewHome.Stream])}

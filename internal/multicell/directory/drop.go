@@ -94,10 +94,16 @@ func (d *draft) finishDrops() {
 func (d *draft) removeTable(table fleet.Table) {
 	drop, _ := d.Map.LastDrop(table.Name)
 	drop.Table, drop.Incarnation = table.Name, table.Incarnation
+	var keepers []string
 	for _, s := range d.spans(ofTable(table.Name)) {
+		keepers = append(keepers, describeSpan(s).RetiredCopies...)
 		drop.Incarnation, drop.Epochs = max(drop.Incarnation, s.Incarnation), drop.Epochs+s.Epoch
 		delete(d.Notes, s.ID)
 	}
 	d.Map = d.Map.Merge(&fleet.Map{Drops: []fleet.Drop{drop}})
-	d.tell("table "+table.Name+" dropped", fleet.Span{})
+	what := "table " + table.Name + " dropped"
+	if len(keepers) > 0 {
+		what += ", with the unsalvaged copies in " + list(keepers)
+	}
+	d.tell(what, fleet.Span{})
 }

@@ -103,20 +103,23 @@ func (d *draft) createSharedTable(table fleet.Table) error {
 	}
 	record := d.Map.SharedRecord(table.Name)
 	record.Group, record.Dropped = group.Name, false
-	d.putSharedTable(record, "created")
+	d.putSharedTable(d.renumbered(record), "created")
 	return nil
 }
 
-// putSharedTable gives a table a number that none has. It starts from the name's hash, so that a directory which has
-// forgotten the table gives it the same again. The name's drops count too, so that the routes of a dropped table lead to no other.
-func (d *draft) putSharedTable(table fleet.SharedTable, what string) {
+// renumbered gives a table a number that no record has. It starts from a hash, so that a directory which has forgotten
+// the table gives it the same again. The hash covers the name's drops, because a client may still have a dropped table's.
+func (d *draft) renumbered(table fleet.SharedTable) fleet.SharedTable {
 	const numbers = uint64(fleet.SharedNumberLimit - fleet.FirstSharedNumber)
-	for n := xxhash.Sum64String(table.Name) * (2*uint64(table.Drops) + 1); ; n++ {
+	for n := xxhash.Sum64String(fmt.Sprint(table.Name, "/", table.Drops)); ; n++ {
 		table.Number = fleet.FirstSharedNumber + uint32(n%numbers)
 		if !slices.ContainsFunc(d.Map.SharedTables, func(other fleet.SharedTable) bool { return other.Number == table.Number }) {
-			break
+			return table
 		}
 	}
+}
+
+func (d *draft) putSharedTable(table fleet.SharedTable, what string) {
 	table.Revision = (table.Revision + 1).In(d.Map.Era)
 	d.Map = d.Map.Merge(&fleet.Map{SharedTables: []fleet.SharedTable{table}})
 	d.tell("shared table "+table.Name+" "+what, fleet.Span{})
@@ -131,7 +134,7 @@ func (d *draft) renumberSharedTables() {
 	}
 	for _, table := range d.Map.SharedTables {
 		if uses[table.Number] > 1 {
-			d.putSharedTable(table, "has a new number")
+			d.putSharedTable(d.renumbered(table), "has a new number")
 		}
 	}
 }

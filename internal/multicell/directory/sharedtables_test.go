@@ -93,3 +93,19 @@ func TestANumberThatAForgottenTableHasTooMeansNeitherAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedTableDoesNotGetItsDroppedNamesakesNumber(t *testing.T) {
+	w := settledWorld(t, 1)
+	numbers := map[uint32]bool{}
+	const incarnations = 3
+	for range incarnations {
+		w.mustCreate(adminapi.TableSpec{Name: "orders", Spans: adminapi.SpansShared})
+		w.mustSettle(time.Minute)
+		numbers[w.stored.SharedRecord("orders").Number] = true
+		w.mustAsk(MethodDropTable, adminapi.DropRequest{Name: "orders"})
+		w.run(5 * time.Second)
+	}
+	if len(numbers) != incarnations {
+		t.Errorf("%d tables had the numbers %v", incarnations, numbers)
+	}
+}
