@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -120,6 +121,19 @@ func TestStoryAShardOnOldDisksStaysClosedThoughItsStandbyIsFailedOver(t *testing
 			defer sellAndWait(sh)
 			return sh.cell.prepareRestore()
 		}},
+		"only a mark shows the order": {adminapi.ShardNeedsRepair, func(sh *shop) func() {
+			sh.standbyCell().each((*machine).cutPower)
+			sh.wait(time.Second)
+			goBack := sh.cell.prepareRestore()
+			sellAndWait(sh)
+			return func() {
+				sh.cell.each((*machine).cutPower)
+				sh.replaceDirectoryLeader()
+				goBack()
+				_, err := sh.operator.awaitFailover(adminapi.FailoverRequest{Cell: sh.standbyCell().name, MaxLoss: anyLoss, AcceptUnknown: true})
+				sh.must(err == nil, "the failover gave %v", err)
+			}
+		}},
 		"the disks are from after the last report": {adminapi.ShardUnconfirmed, func(sh *shop) func() {
 			links := sh.routes.cut(sh.routes.bothWays(sh.directory, sh.cells...))
 			sh.wait(6 * time.Second)
@@ -142,6 +156,12 @@ func TestStoryAShardOnOldDisksStaysClosedThoughItsStandbyIsFailedOver(t *testing
 				standby.each((*machine).cutPower)
 				goBack()
 				sh.failOverAndWait(standby)
+				if c.meanwhile == adminapi.ShardNeedsRepair { // A mark has shown the loss, so the whole home waits for an operator.
+					sh.wait(15 * time.Second)
+					_, err := sh.inv.Place(sh.driver(), sh.newID(), mugs(1), nil, false)
+					sh.must(err != nil && strings.Contains(err.Error(), "cell adopt "+sh.cell.name), "a cart gave %v", err)
+					sh.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sh.cell.name})
+				}
 				sh.mustStay(c.meanwhile, "")
 				standby.each((*machine).start)
 				sh.wait(30 * time.Second)

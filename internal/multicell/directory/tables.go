@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -73,9 +74,16 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	return nil
 }
 
+// limitsLag reports whether a table's spans refuse writes before they have had a standby. Nobody asks for the lag limits of
+// an inventory's tables, so in a fleet of one cell those begin as waiveLagLimit would leave them.
+func (d *draft) limitsLag(table fleet.Table) bool {
+	_, _, ofInventory := inventory.SplitTableName(table.Name)
+	return table.LagLimit > 0 && !(ofInventory && len(d.Map.Members()) == 1)
+}
+
 // unwritable reports whether a table's lag limit would refuse every write in one of some homes, for want of a standby.
 func (d *draft) unwritable(table fleet.Table, homes []string) bool {
-	return table.LagLimit > 0 && slices.ContainsFunc(homes, func(home string) bool { return len(d.protectorsOf(table, home)) == 0 })
+	return d.limitsLag(table) && slices.ContainsFunc(homes, func(home string) bool { return len(d.protectorsOf(table, home)) == 0 })
 }
 
 func errNoHome(table fleet.Table) error {
@@ -165,7 +173,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 func (d *draft) addSpan(table fleet.Table, s fleet.Span, home string, withStandby bool) {
 	s.Table, s.Incarnation = table.Name, table.Incarnation
 	s.Home = d.newCopy(s, home)
-	s.AwaitsStandby = table.LagLimit > 0
+	s.AwaitsStandby = d.limitsLag(table)
 	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall
 	d.Map.Spans, d.Notes[s.ID] = append(d.Map.Spans, s), note{Began: d.reading()}
 	if standbys := d.onlyLive(d.standbys(table, home)); len(standbys) > 0 && withStandby {
