@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // An answerTally counts the answers to commands by their codes.
@@ -79,8 +81,9 @@ func TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory(t *testi
 	const limit = 64 << 10
 	settings := plainFleet()
 	settings.cell.limits.requestMemory = limit
-	settings.tables[0].WaitRemote = true
 	tellOfFleet(t, settings, func(sc *scene) {
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, WaitRemote: new(true)})
+		sc.settle()
 		sc.cutStandbyOffFromIdleHome()
 		writes, reads := answerTally{}, answerTally{}
 		for i := range 400 {

@@ -106,7 +106,7 @@ func (s *Schedulers) open(t *actor.Task) (*cellLeader, error) {
 
 func (s *Schedulers) openAgents(t *actor.Task, c *cellLeader, coldStart bool) error {
 	cfg := s.config
-	jobs, err := s.openScheduler(t, coldStart)
+	jobs, err := scheduler.Open(t, s.schedulerConfig(coldStart))
 	if err = c.add(jobs, err); err == nil {
 		err = c.add(loan.OpenLender(t, loan.LenderConfig{Cell: cfg.Cell, Map: cfg.Jobs.Cell.Members, Scheduler: jobs, Rand: cfg.Rand, Logger: cfg.Logger}))
 	}
@@ -117,7 +117,7 @@ func (s *Schedulers) openAgents(t *actor.Task, c *cellLeader, coldStart bool) er
 	return c.add(s.openBroker(t, func() []fleet.Cell { return own }))
 }
 
-func (s *Schedulers) openScheduler(t *actor.Task, coldStart bool) (*scheduler.Scheduler, error) {
+func (s *Schedulers) schedulerConfig(coldStart bool) scheduler.Config {
 	c := s.config
 	config := scheduler.Config{
 		Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Revocations: c.Jobs.Revocations, Rand: c.Rand, Logger: c.Logger,
@@ -127,5 +127,5 @@ func (s *Schedulers) openScheduler(t *actor.Task, coldStart bool) (*scheduler.Sc
 		config.Waits = func() []fleet.Wait { return s.waits }
 		config.Fleet = func() *fleet.Map { return s.fleet }
 	}
-	return scheduler.Open(t, config)
+	return config
 }

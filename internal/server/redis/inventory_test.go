@@ -2,47 +2,30 @@ package redis_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/testcell"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 func TestWhatWaitedBehindAnUnknownCartCommandIsRefused(t *testing.T) {
-	r, inventory := newRig(t, time.Second), unique()
-	testcell.CreateInventory(t, cellAddrs(t)[0], inventory)
-	c := connect(t, "tcp", r.addr)
-	c.expect("AUTH "+inventory+" admin", "+OK")
-	succeed := func(command string) (reply string) {
-		eventually(t, command+" succeeds", func() bool { reply = c.do(command); return reply[0] != '-' })
-		return reply
+	var attempts atomic.Int32
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(*kv.Command) kv.Result {
+		if attempts.Add(1) == 1 {
+			return kv.Result{Code: kv.Interrupted}
+		}
+		return kv.Result{Code: kv.BadRequest} // The client gives up at once, with the first attempt in doubt.
+	}))
+	c := r.connect(t)
+	cart := inventory.CartID{Cell: "east-1", Born: kv.TimestampOf(time.Now())}.String()
+	replies := c.pipeline("CELLSTONE.HOLD "+cart+" 600 mug 1", "CELLSTONE.CANCEL "+cart)
+	if !strings.HasPrefix(replies[0], "-UNKNOWN") || !strings.HasPrefix(replies[1], "-REFUSED") || attempts.Load() != 2 {
+		t.Fatalf("got %q, after %d attempts", replies, attempts.Load())
 	}
-	succeed("CELLSTONE.ADDSTOCK mug 1000 first")
-	// On a slow machine the hold may not be sent in time.
-	eventually(t, "a hold's answer is lost", func() bool {
-		cart := strings.Trim(succeed("CELLSTONE.NEWCART"), `"`)
-		succeed("CELLSTONE.CART " + cart) // The listener finds the leader.
-		hear := r.deafen(t)
-		defer hear()
-		read := make(chan struct{})
-		r.pause.Store(new(func() { // The cancel stays in the socket, so none of its time has run.
-			must(t, c.send("CELLSTONE.CANCEL "+cart))
-			close(read)
-		}))
-		must(t, c.send("CELLSTONE.HOLD "+cart+" 600 mug 1"))
-		<-read
-		held, err := c.receive()
-		must(t, err)
-		hear()
-		cancelled, err := c.receive()
-		must(t, err)
-		if !strings.HasPrefix(held, "-UNKNOWN") {
-			return false
-		}
-		if !strings.HasPrefix(cancelled, "-REFUSED") {
-			t.Fatalf("the cancel behind a hold that may yet land got %s", cancelled)
-		}
-		succeed("CELLSTONE.CANCEL " + cart) // Its client has now heard of the doubt.
-		return true
-	})
+	if c.do("CELLSTONE.CANCEL " + cart); attempts.Load() == 2 {
+		t.Error("a command was refused unsent, though its client had heard of the doubt")
+	}
 }

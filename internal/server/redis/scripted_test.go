@@ -33,8 +33,9 @@ func scriptedCell(answer func(*kv.Command) kv.Result) client.Config {
 				json.Unmarshal(body, &q)
 				conn.Write(wire.JSONFrame(wire.KindRoutes, wire.Routes{
 					Call: q.Call, Cell: "east-1", Cells: []wire.Cell{{Name: "east-1"}},
-					Ranges: []wire.Route{{Bounds: keyspace.Whole(1), Leader: "n", Replicas: []wire.Endpoint{{Name: "n", Addr: "node"}}}},
-					Spans:  []wire.Span{{Last: math.MaxUint64, Epoch: 1, Home: wire.Copy{Cell: "east-1", Table: 1}}},
+					Inventory: &wire.Inventory{Cells: []string{"east-1"}, Shards: 1},
+					Ranges:    []wire.Route{{Bounds: keyspace.Whole(1), Leader: "n", Replicas: []wire.Endpoint{{Name: "n", Addr: "node"}}}},
+					Spans:     []wire.Span{{Last: math.MaxUint64, Epoch: 1, Home: wire.Copy{Cell: "east-1", Table: 1}}},
 				}))
 			case wire.KindCommands:
 				for r := codec.NewReader(body); r.More(); {
