@@ -46,7 +46,7 @@ func BenchmarkCheckout(b *testing.B) {
 	s := &shop{rig: openWith(b, o), state: stateOf(1, keyspace.Whole(1)), random: rand.NewChaCha8([32]byte{})}
 	defer s.close()
 	s.apply(&s.state, eval.Effects{})
-	s.leader = eval.New(s.Store, s.state.Range.Bounds, eval.Meta{}, eval.Limits{RetryWindow: 10 * time.Minute}, s.now())
+	s.leader = eval.New(s.Store, s.state.Range.Bounds, eval.Meta{}, eval.Limits{RetryWindow: 10 * time.Minute, OwnIDWindow: 12 * time.Hour}, s.now())
 	defer s.runBackground(b.Context())()
 	for i := 0; i < shopItems+*benchOrders; i++ {
 		if i < shopItems {
@@ -141,8 +141,9 @@ func (s *shop) runRound() {
 	began := time.Now()
 	s.must(s.Fetch(s.Misses(func(yield func(Key) bool) {
 		for i := range s.round {
-			key := s.round[i].Ops[0].Key
-			if !yield(Key{Table: 1, Position: keyspace.PositionOf(key), Key: key}) {
+			key, id := s.round[i].Ops[0].Key, s.round[i].ID
+			p := keyspace.PositionOf(key)
+			if !yield(Key{Table: 1, Position: p, Key: key}) || !id.IsZero() && !yield(Key{Table: 1, Position: p, ID: id}) {
 				return
 			}
 		}
