@@ -189,6 +189,9 @@ func (c *conn) unlockPending() {
 
 func (c *conn) noteHeard() { c.lastHeard.Store(int64(time.Since(c.router.created))) }
 
+// heardAt returns when bytes last arrived.
+func (c *conn) heardAt() time.Time { return c.router.created.Add(time.Duration(c.lastHeard.Load())) }
+
 func (c *conn) readLoop(socket net.Conn) error {
 	reader := wire.WatchArrivals(socket, bufio.NewReaderSize(socket, readBufferSize), c.noteHeard)
 	healthy := false

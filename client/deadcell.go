@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
@@ -12,10 +13,11 @@ import (
 
 // Callers who wait for each answer are all soon stuck in calls to a cell that has died, and then place no cart anywhere until
 // their deadlines. So a cart's call stops waiting once no node of a cell that it needs answers. An election, a slow disk or
-// an overload never ends a call in this way, since some node still answers a lookup.
+// an overload never ends a call in this way, since some node still answers a lookup. Nor does a narrow link, on which
+// bytes still arrive.
 
 const (
-	// deadAfter is how long all of a cell's nodes must leave lookups unanswered.
+	// deadAfter is how long all of a cell's nodes must leave lookups unanswered, and send nothing else.
 	deadAfter = 500 * time.Millisecond
 
 	// slowFetch is more than a grant takes with nothing wrong.
@@ -57,7 +59,7 @@ func (d *inventoryDriver) canLeave(ctx context.Context) bool {
 	return err == nil && usable[0].Cell != d.cart.Cell && ctx.Err() == nil
 }
 
-// isDead asks a cell's nodes in turn, until one answers or deadAfter has passed. Its callers share those lookups. cell may be nil.
+// isDead asks a cell's nodes in turn, until one is heard from or deadAfter has passed. Its callers share those lookups. cell may be nil.
 func (s *inventoryState) isDead(cell *cellState) bool {
 	if cell == nil {
 		return false
@@ -67,8 +69,13 @@ func (s *inventoryState) isDead(cell *cellState) bool {
 		q.lookup.locate.Fresh = false
 		// It counts rounds and not time, so that a pause of this process does not look like a dead cell.
 		rounds := (deadAfter + 2*cell.roundTrip.load()) / minWidenInterval
+		began := time.Now()
+		isHeard := func(n *node) bool { return n.heardSince(began) }
 		err := s.router.poll(context.Background(), nil, func(now time.Time) (bool, error) {
-			if rounds--; len(q.answered) > 0 || rounds < 0 {
+			if len(q.answered) > 0 || slices.ContainsFunc(cell.nodes, isHeard) {
+				return true, nil
+			}
+			if rounds--; rounds < 0 {
 				return true, nil
 			}
 			s.router.ask(cell.informant, q.lookup, now) // It probably needs no new connection.

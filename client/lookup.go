@@ -158,7 +158,7 @@ func (r *router) ask(n *node, l lookup, now time.Time) {
 	if len(c.lookups) == 0 {
 		c.lookupsFrom = now
 	}
-	silentSince := later(c.lookupsFrom, r.created.Add(time.Duration(c.lastHeard.Load())))
+	silentSince := later(c.lookupsFrom, c.heardAt())
 	if now.Sub(silentSince) > lookupTimeout+time.Duration(c.roundTrip.Load()) {
 		c.cancel(errSilent)
 	}

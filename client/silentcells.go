@@ -85,12 +85,21 @@ func (s *inventoryState) homeOf(key []byte) (cell string, probe func() bool) {
 		ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
 		defer cancel()
 		_, err := items.Get(ctx, string(key))
-		if failure, failed := errors.AsType[*Error](err); !failed || storeCodeOf(failure) == kv.Overloaded {
+		failure, failed := errors.AsType[*Error](err)
+		if !failed || storeCodeOf(failure) == kv.Overloaded || failure.Code == codeTimeout && items.hearsLeaderOf(key) {
 			return true
 		}
 		<-ctx.Done() // Meanwhile another of its ranges may answer.
 		return false
 	}
+}
+
+// hearsLeaderOf reports whether bytes have lately come from the leader of a key. An answer may be behind them on a narrow link.
+func (t *Table) hearsLeaderOf(key []byte) bool {
+	q := t.queueFor(new(requestOptions), keyspace.PositionOf(key))
+	t.router.mu.Lock()
+	defer t.router.mu.Unlock()
+	return q != nil && q.leader.heardSince(time.Now().Add(-silenceLimit/2))
 }
 
 // watchHome probes a key's home if a command there is slow or fails. Call the result with the command's error.
