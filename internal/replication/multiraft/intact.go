@@ -59,13 +59,17 @@ func (h *Host) VouchForDisk() bool {
 
 // hasLostDisk reports whether the node knows that its disk was emptied or damaged, and has yet to catch up.
 func (h *Host) hasLostDisk() bool {
-	return !h.roster.whole || h.config.Log.Damaged() || slices.ContainsFunc(h.roster.seats, func(s *seat) bool { return s.Refilled() })
+	return !h.roster.whole || h.config.Log.Damaged() || h.refilling
 }
 
-// forgetLogDamage is a chore. Once every replica has caught up, the disk has all its promises again.
-func (h *Host) forgetLogDamage() {
+// noteCaughtUp is a chore. Once every replica has caught up, the disk has all its promises again.
+func (h *Host) noteCaughtUp() {
 	isBehind := func(s *seat) bool { return !s.Sound() }
-	if h.config.Log.Damaged() && !h.replaying && h.roster.complete() && !slices.ContainsFunc(h.roster.seats, isBehind) {
+	if !h.hasLostDisk() || h.replaying || !h.roster.complete() || slices.ContainsFunc(h.roster.seats, isBehind) {
+		return
+	}
+	h.refilling = false
+	if h.config.Log.Damaged() {
 		h.disk.afterSync(func() { h.config.Shell.Background(h.config.Log.ForgetDamage(), func() {}) })
 	}
 }
