@@ -17,7 +17,7 @@ func TestPinnedFormats(t *testing.T) {
 	for slot := range window.Bytes {
 		window.Bytes[slot] %= worthAnEntry
 	}
-	effects.Meta.Span.Backfill.Done = false
+	effects.Meta.Span.Backfill.Done, effects.Meta.Span.DeleteLog.Slot = false, 1
 	effects.Retries[0].Lasting = false // Its ID is dated.
 	effects.Retries = append(effects.Retries, Retry{Position: 1, ID: kv.RequestID{Session: 2, Seq: 3}, Record: []byte("own"), Lasting: true})
 	golden.Sample(f, "effects", effects, golden.Appending(AppendEffects), func(b []byte) (e Effects, err error) {

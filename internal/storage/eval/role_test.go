@@ -16,7 +16,7 @@ func TestEachSpanFlagHasItsOwnNumber(t *testing.T) {
 		withEpochSum: 3, withCut: 4, incomplete: 5, withLead: 6, withFirstWrites: 7, withFormat6Figure: 8, withFormer: 9,
 		withFormat6Reporters: 10, withReopenings: 11, withReplaced: 12, withLossEpoch: 13, withGaps: 14, withShownExpired: 15,
 		needsLease: 16, withLastWrite: 17, belowMark: 18, frozenCold: 19, waitsForStandby: 20, hasCandidate: 21, withLossBegan: 22,
-		withBackfill: 23, withFeed: 24, withPurge: 25,
+		withBackfill: 23, withFeed: 24, withPurge: 25, withDeleteLog: 26,
 	} {
 		if all |= flag; flag != 1<<bit {
 			t.Errorf("the flag of bit %d has moved to bit %d", bit, bits.TrailingZeros64(flag))
@@ -29,7 +29,7 @@ func TestEachSpanFlagHasItsOwnNumber(t *testing.T) {
 
 func TestASpanWithEveryFlagIsReadBack(t *testing.T) {
 	span := golden.Full[Span]()
-	span.Role.Mode, span.Backfill.Done = Home, false
+	span.Role.Mode, span.Backfill.Done, span.DeleteLog.Slot = Home, false, 1
 	span.Replaced.Tail.Runs[0].FirstWrite = 0 // The first run has none.
 	if lacking := spanBits &^ (modeBits | withFormat6Figure | withFormat6Reporters | span.flags()); lacking != 0 {
 		t.Errorf("a span with every field set lacks the flags %#x", lacking)

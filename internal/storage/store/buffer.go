@@ -37,6 +37,8 @@ type buffer struct {
 	backlog []shipped
 	floor   kv.Timestamp // Up to which the backlog was trimmed,
 	trimmed bool         // if it was.
+
+	deletes bufferedDeletes
 }
 
 type entry struct {
@@ -118,6 +120,7 @@ func (b *buffer) add(e *parsedEntry, encoded []byte) {
 		b.backlog = append(b.backlog, shipped{e.Meta.Clock, encoded})
 	}
 	b.size += len(encoded) + (1+b.changes.length+b.retries.length-items)*itemOverhead + len(e.Kept)*rowOverhead
+	b.size += b.deletes.add(&e.Effects) * rowOverhead
 }
 
 func (b *buffer) addChanges(e *parsedEntry, number uint32) {

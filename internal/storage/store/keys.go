@@ -24,6 +24,7 @@ import (
 //	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
 //	sectionPacks + n   table, first position, … → those of dated IDs; see pack
 //	sectionBacklog      table, first position, clock → eval.Effects
+//	sectionDeletes + n table, position, version, key → nothing for a delete, or else eval.Row; slot n of an eval.DeleteLog
 //
 // Data keys name no range, so a split moves nothing. It only copies the backlog, and cuts a few packs.
 type section byte
@@ -39,6 +40,7 @@ const (
 	sectionRetries   section = 0x20
 	sectionPacks     section = 0x28
 	sectionBacklog   section = 0x30
+	sectionDeletes   section = 0x31
 )
 
 // dataSections lists, in order, every section that holds a range's data. Erasures, exports, pieces and sizes all go by it.
@@ -47,6 +49,7 @@ var dataSections = slices.Concat(
 	sectionsFrom(sectionRetries, eval.AllSlots),
 	sectionsFrom(sectionPacks, eval.Slots),
 	[]section{sectionBacklog},
+	sectionsFrom(sectionDeletes, eval.DeleteSlots),
 )
 
 func sectionsFrom(first section, count int) (sections []section) {
@@ -68,8 +71,12 @@ func (s section) holdsRetries() bool { return sectionRetries <= s && s < section
 
 func (s section) holdsLastingRetries() bool { return s.holdsRetries() && s >= retrySection(eval.Slots) }
 
+func (s section) holdsDeletes() bool {
+	return sectionDeletes <= s && s < sectionDeletes+eval.DeleteSlots
+}
+
 // holdsLog reports whether a range keeps all of its keys in the section under its first position.
-func (s section) holdsLog() bool { return s >= sectionBacklog }
+func (s section) holdsLog() bool { return s == sectionBacklog }
 
 func rangeKey(s section, id cell.RangeID) []byte { return codec.AppendWord([]byte{byte(s)}, id) }
 

@@ -17,7 +17,9 @@ import (
 type Piece struct{ Number, Of int }
 
 // isSliced reports whether a section is cut by position. Only these grow with the range.
-func (s section) isSliced() bool { return s == sectionRows || s.holdsLastingRetries() }
+func (s section) isSliced() bool {
+	return s == sectionRows || s.holdsLastingRetries() || s.holdsDeletes()
+}
 
 // unslicedSections have a piece each.
 var unslicedSections = slices.DeleteFunc(slices.Clone(dataSections), section.isSliced)

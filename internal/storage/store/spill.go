@@ -126,6 +126,7 @@ func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.
 		s.writeKept(batch, f.bounds, f.buffer)
 		s.writeRetries(batch, f.bounds, f.buffer)
 		s.writeBacklog(batch, f.holding, f.bounds, f.buffer)
+		s.writeDeleteLog(batch, f.bounds, &f.deletes)
 	}
 	if err := also(batch); err != nil {
 		return err
