@@ -89,10 +89,6 @@ func retryKey(b []byte, slot int, table keyspace.TableID, p keyspace.Position, i
 	return kv.AppendRequestID(dataKey(b, retrySection(slot), table, p, nil), id)
 }
 
-func tableOf(dataKey []byte) keyspace.TableID {
-	return keyspace.TableID(binary.BigEndian.Uint32(dataKey[1:]))
-}
-
 func splitDataKey(key []byte) (keyspace.Position, []byte) {
 	return keyspace.Position(binary.BigEndian.Uint64(key[dataPrefixSize-8:])), key[dataPrefixSize:]
 }
