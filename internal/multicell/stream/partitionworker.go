@@ -208,11 +208,18 @@ func (w *worker) describe(t *actor.Task, news *workerNews) {
 	if closed, ok := w.closed(); ok {
 		news.Closed = fit(w.members, closed, w.segmentLimit())
 	}
-	// A narrow link needs one window for the whole stream, which goes to the range that is furthest behind.
-	narrow := w.linkIsSlow(t.Now()) && slices.ContainsFunc(w.member.feeds, func(f *feed) bool { return f.took > maxStrideTrip })
-	w.unfit = w.unfit || w.homeWaits || w.mustSpill() || narrow
+	w.unfit = w.unfit || w.homeWaits || w.mustSpill() || w.linkIsNarrow(t.Now())
 	news.Buffered = w.buffered()
 	news.Losses, news.Broken, news.Unfit = w.losses, w.broken, w.unfit
+}
+
+// linkIsNarrow reports whether the stream needs one window for all its ranges, which goes to the one that is furthest behind.
+// What the workers have received is lost when they give the span back, so they do that as soon as a backlog forms. One slow
+// range does not show a narrow link, since the others' answers then come in time.
+func (w *worker) linkIsNarrow(now time.Duration) bool {
+	allQueue := now-w.pace.clearAt > flightTime
+	held := func(f *feed) bool { return f.took > maxStrideTrip || allQueue && f.behind() && f.took > congested }
+	return w.linkIsSlow(now) && slices.ContainsFunc(w.member.feeds, held)
 }
 
 func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error {
