@@ -267,7 +267,7 @@ func (q *rangeQueue) hasFailedFor(d time.Duration, now time.Time) bool {
 }
 
 // replaceQueues gives each target within some bounds a new queue, unless the target has not changed. It then retires
-// the old queues, and moves their calls to the new ones. Elections, splits, merges and moves between cells work this way.
+// the old queues, and moves their calls to the new ones. Elections, splits and moves between cells work this way.
 //
 // The new queues are locked from before they are published until the old ones have been emptied into them, so that
 // nobody sees a queue that lacks some of its calls.

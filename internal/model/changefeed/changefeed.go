@@ -1,7 +1,7 @@
 // Package changefeed defines how a table's changes are stored, and how a consumer follows them. It does no I/O.
 //
 // A feed is a set of logs. A log records the changes to a run of positions, and is stored as hidden rows at the first of
-// those. A range's leader writes them in the same Raft entry as the changes. Since they are rows, elections, splits, merges,
+// those. A range's leader writes them in the same Raft entry as the changes. Since they are rows, elections, splits,
 // snapshots, streams and backfills carry them with no code of their own, and every copy of a span has the same logs.
 //
 // Each range of a home has a log at its first position. If there is none, as after a split or a move, the range begins one,
