@@ -49,7 +49,9 @@ func (n *node) tookOverWithin(d time.Duration, now time.Time) bool {
 }
 
 // heardSince reports whether any byte has come from the node after a time. n may be nil.
-func (n *node) heardSince(t time.Time) bool { return n != nil && n.conn != nil && n.conn.heardAt().After(t) }
+func (n *node) heardSince(t time.Time) bool {
+	return n != nil && n.conn != nil && n.conn.heardAt().After(t)
+}
 
 // rejects reports whether the node has turned the client away for a reason that will not pass.
 func (n *node) rejects() bool { return isRejection(n.lastFailure.code) }
