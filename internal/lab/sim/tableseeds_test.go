@@ -62,7 +62,7 @@ func (g *globe) changeTable() {
 	method, request, what := directory.MethodCreateTable, any(adminapi.TableSpec{Name: changingTable, Replicas: 3}), Happening("")
 	switch g.IntN(6) {
 	case 0:
-		method, request, what = directory.MethodDropTable, adminapi.DropRequest{Name: changingTable}, tableDropped
+		method, request, what = directory.MethodDropTable, directory.DropRequestFor(g.chronicle.Map, changingTable), tableDropped
 	case 1, 2:
 		method, what = directory.MethodAlterTable, tableAltered
 		request = adminapi.TableChange{
@@ -79,7 +79,7 @@ func (g *globe) changeTable() {
 
 func (g *globe) dropTable(name string) {
 	g.await("dropping "+name, func() error {
-		progress, err := ask[adminapi.Progress](g.directory, directory.MethodDropTable, adminapi.DropRequest{Name: name})
+		progress, err := ask[adminapi.Progress](g.directory, directory.MethodDropTable, directory.DropRequestFor(g.chronicle.Map, name))
 		if refusalCode(err) == "unknown_table" {
 			return nil
 		}
@@ -151,7 +151,7 @@ func TestStoryANameIsNotFreedWhileACutOffCellCouldServeIt(t *testing.T) {
 			sc.checkPolicy(changingTable)
 		}
 		sc.isolate(sc.home)
-		sc.insist(directory.MethodDropTable, adminapi.DropRequest{Name: changingTable})
+		sc.insist(directory.MethodDropTable, directory.DropRequestFor(sc.chronicle.Map, changingTable))
 		sc.wait(12 * time.Second)
 		_, err := ask[adminapi.Progress](sc.directory, directory.MethodCreateTable, spec)
 		sc.must(refusalCode(err) == "table_dropping", "creating the table again ended in %v", err)
@@ -171,7 +171,7 @@ func TestStoryAFailedCellDoesNotBringBackADroppedTable(t *testing.T) {
 		client := &staleClient{globe: sc.globe}
 		sc.every(50*ms, func() bool { client.write(); return sc.shoppers.running })
 		sc.isolate(sc.home)
-		sc.insist(directory.MethodDropTable, adminapi.DropRequest{Name: changingTable})
+		sc.insist(directory.MethodDropTable, directory.DropRequestFor(sc.chronicle.Map, changingTable))
 		sc.failOver(sc.home, time.Minute)
 		sc.dropTable(changingTable)
 		sc.wait(time.Second)

@@ -14,19 +14,38 @@ import (
 // place in its log. Only when every home has reported that are the spans removed and the name freed. A home that is out of
 // reach must return or be failed over, so a name never has two tables that serve. See journal/4042-altering-and-dropping-tables.md.
 
-// MethodDropTable takes a DropRequest, and returns a Progress. It is safe to repeat.
-const MethodDropTable = "drop-table"
+const (
+	MethodPrepareDrop = "prepare-drop" // It takes a table's name, returns a DropRequest, and changes nothing.
+	MethodDropTable   = "drop-table"   // It takes a DropRequest, and returns a Progress. It is safe to repeat.
+)
 
-func (d *draft) dropTable(req adminapi.DropRequest) (progress adminapi.Progress, err error) {
-	if !d.unfinished { // A late repeat drops a new table, and unsalvaged copies are erased unnamed. See journal/6100.
-		return progress, adminapi.ErrUnfinished("dropping a table")
-	}
+// A DropRequest is an operator's, with what held when that arrived. So one that is late drops neither a new table of the
+// same name, nor one that a restore has begun to fill.
+type DropRequest struct {
+	adminapi.DropRequest
+	Drops    uint64         `json:"drops,omitempty"` // See fleet.Map.DropsOf.
+	Restores fleet.Restores `json:"restores,omitzero"`
+}
+
+// DropRequestFor returns the request to drop the table that has a name in a map.
+func DropRequestFor(m *fleet.Map, name string) DropRequest {
+	return DropRequest{DropRequest: adminapi.DropRequest{Name: name}, Drops: m.DropsOf(name), Restores: m.Restores}
+}
+
+func (d *draft) prepareDrop(name string) (DropRequest, error) {
+	return DropRequestFor(d.Map, name), nil
+}
+
+func (d *draft) dropTable(req DropRequest) (progress adminapi.Progress, err error) {
 	table, exists := d.Map.StoredIn(req.Name)
 	switch err = cmp.Or(req.Check(), d.checkMayChangeTables()); {
 	case err != nil:
 	case !exists && !req.Watch && !d.isDropping(req.Name):
 		err = adminapi.ErrUnknownTable(req.Name)
 	case !exists || req.Watch:
+	case req != DropRequestFor(d.Map, req.Name):
+		err = adminapi.Errorf(adminapi.Refused, "overruled", "since this command began, table %s has been created again, or a restore has begun or ended", req.Name).
+			Advise("Run it again if you mean the table that has the name now.")
 	case table.Name == req.Name:
 		table.Dropping = true
 		err = d.replaceTable(table, "is being dropped")

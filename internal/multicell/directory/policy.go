@@ -34,10 +34,22 @@ func (d *Directory) newEnforcer() *failoverpolicy.Enforcer {
 		},
 		FailOver: func(t *actor.Task, req adminapi.FailoverRequest, permit failoverpolicy.Permit) error {
 			_, err := d.promote(t, req, permit)
+			if err == nil {
+				d.logRemainingWaits(t, req.Cell)
+			}
 			return err
 		},
 		Headroom: d.cfg.Headroom, Logger: d.cfg.Logger,
 	})
+}
+
+// logRemainingWaits says of an ordered failover what the reply to a command would.
+func (d *Directory) logRemainingWaits(t *actor.Task, cellName string) {
+	reply := adminapi.Failover{Cell: cellName, Opening: d.awaitNewHomes(t, d.Map().FailoversToReport(cellName))}
+	if d.draft(t).describeRemainingWaits(&reply); len(reply.Opening)+len(reply.WentBack) > 0 {
+		d.cfg.Logger.Warn("a standing order has failed a cell over, and some homes are still closed; `cellstone status` says what opens them",
+			"cell", cellName, "opening", list(reply.Opening), "went_back", list(reply.WentBack))
+	}
 }
 
 func (d *Directory) setPolicy(t *actor.Task, req PolicyRequest) (adminapi.Policy, error) {

@@ -102,7 +102,7 @@ func TestASharedTableDoesNotGetItsDroppedNamesakesNumber(t *testing.T) {
 		w.mustCreate(adminapi.TableSpec{Name: "orders", Spans: adminapi.SpansShared})
 		w.mustSettle(time.Minute)
 		numbers[w.stored.SharedRecord("orders").Number] = true
-		w.mustAsk(MethodDropTable, adminapi.DropRequest{Name: "orders"})
+		w.mustAsk(MethodDropTable, DropRequestFor(w.stored, "orders"))
 		w.run(5 * time.Second)
 	}
 	if len(numbers) != incarnations {

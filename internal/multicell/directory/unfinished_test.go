@@ -34,7 +34,6 @@ func TestUnfinishedFeaturesAreRefused(t *testing.T) {
 		request any
 	}{
 		{MethodCreateInventory, adminapi.InventorySpec{Name: "shop"}},
-		{MethodDropTable, adminapi.DropRequest{Name: "orders"}},
 		{MethodPolicy, PolicyRequest{By: "operator"}},
 		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Spans: adminapi.SpansShared}},
 		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Feed: hour}},

@@ -86,19 +86,29 @@ func (d *Server) dropTable(ctx context.Context, req adminapi.DropRequest) (admin
 	if err := req.Check(); err != nil {
 		return nil, err
 	}
-	if d.alone() {
-		if _, err := d.cfg.Cell.Refresh(ctx); hasCode(err, adminapi.CodeNotJoined) {
-			return nil, err
-		}
+	if !d.alone() {
+		return d.dropFleetTable(ctx, req)
+	}
+	if _, err := d.cfg.Cell.Refresh(ctx); hasCode(err, adminapi.CodeNotJoined) {
+		return nil, err
 	}
 	if err := d.checkNotRestoring(ctx, req.Name); err != nil {
 		return nil, err
 	}
-	if d.alone() {
-		return d.cfg.Cell.DropTable(ctx, req)
+	return d.cfg.Cell.DropTable(ctx, req)
+}
+
+func (d *Server) dropFleetTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
+	prepared, err := direct[directory.DropRequest](ctx, d, actor.Timeout, directory.MethodPrepareDrop, req.Name)
+	if err != nil {
+		return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNoDirectory, "the directory does not answer, so table %s was not dropped: %v", req.Name, err)
 	}
+	if err := d.checkNotRestoring(ctx, req.Name); err != nil {
+		return nil, err
+	}
+	prepared.DropRequest = req
 	watch := adminapi.DropRequest{Name: req.Name, Watch: true}
-	return d.await(ctx, directory.MethodDropTable, req, watch, "not_finished", "table "+req.Name+" is being dropped")
+	return d.await(ctx, directory.MethodDropTable, prepared, watch, "not_finished", "table "+req.Name+" is being dropped")
 }
 
 // create returns once every live cell has made its part of what a method of the directory lays out.
