@@ -110,10 +110,6 @@ func (d *draft) checkTable(table fleet.Table) error {
 	if err := (adminapi.TableSpec{Name: table.Name, Replicas: table.Replicas, Shards: table.Shards, Keep: adminapi.MillisOf(table.Keep)}).Check(); err != nil {
 		return err
 	}
-	// Writes that wait by their table's policy can crowd out all others. See journal/6100.
-	if !d.unfinished && table.WaitRemote {
-		return adminapi.ErrUnfinished("a table whose every write waits for the standby")
-	}
 	if table.LagLimit < 0 || table.LagLimit > 0 && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a lag limit is above zero, and is for a table with standbys")
 	}

@@ -26,9 +26,7 @@ func gatedWorld(t *testing.T) *world {
 
 func TestUnfinishedFeaturesAreRefused(t *testing.T) {
 	w := gatedWorld(t)
-	w.mustAsk(MethodCreateTable, adminapi.TableSpec{Name: "orders", Replicas: 3})
-	w.mustSettle(time.Minute)
-	hour, before := adminapi.MillisOf(time.Hour), w.stored.Digest()
+	before := w.stored.Digest()
 	for _, c := range []struct {
 		method  string
 		request any
@@ -36,10 +34,6 @@ func TestUnfinishedFeaturesAreRefused(t *testing.T) {
 		{MethodCreateInventory, adminapi.InventorySpec{Name: "shop"}},
 		{MethodPolicy, PolicyRequest{By: "operator"}},
 		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Spans: adminapi.SpansShared}},
-		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Feed: hour}},
-		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, WaitRemote: true}},
-		{MethodAlterTable, adminapi.TableChange{Name: "orders", Feed: &hour}},
-		{MethodAlterTable, adminapi.TableChange{Name: "orders", WaitRemote: new(true)}},
 	} {
 		if _, err := perform[struct{}](w, c.method, c.request); codeOf(err) != adminapi.CodeUnfinished {
 			t.Errorf("%s %+v: %v", c.method, c.request, err)
