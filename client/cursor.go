@@ -2,11 +2,9 @@ package client
 
 import (
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"math"
-	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -36,18 +34,13 @@ func Segments(n int) []Cursor {
 	return cursors
 }
 
-// A cursor begins with a tableMark once it has come from a table. Its other bytes are its format, a kv.Segment, the key to start after, and a checksum of those.
-const cursorFormat = 1
-
 var (
 	errBadCursor     = errors.New("the cursor is not one that a scan gave, or it is cut short")
 	errForeignCursor = errors.New("the cursor is another table's")
 )
 
-func newCursor(segment, after []byte) Cursor {
-	b := slices.Concat([]byte{cursorFormat}, segment, after)
-	return Cursor(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))))
-}
+// newCursor returns a cursor for any table. One that has come from a table begins with a tableMark.
+func newCursor(segment, after []byte) Cursor { return Cursor(kv.ScanCursor(segment, after)) }
 
 func (c Cursor) parse() (_ kv.Segment, after []byte, _ error) {
 	if c == "" {

@@ -57,6 +57,7 @@ func newRivalry(t *testing.T) *rivalry {
 		r.must(err)
 	}
 	r.ok("put", r.tag+"/changed", "old")
+	r.ok("put", r.tag+"/deleted", "old")
 	r.awaitSettled()
 	before := r.described()
 	r.voter = before["leader"].(string)
@@ -69,6 +70,7 @@ func newRivalry(t *testing.T) *rivalry {
 	r.ok("dev", "save-disk", r.voter)
 	r.ok("put", r.tag+"/changed", "new")
 	r.ok("put", r.tag+"/added", "new")
+	r.ok("delete", r.tag+"/deleted")
 
 	r.ok("node", "drain", others[0], "--detach")
 	r.eventually("the range has a learner", func() bool {
@@ -118,7 +120,7 @@ func (r *rivalry) choose(node string) {
 	}
 }
 
-// expectSalvage requires that a node keeps just some writes, across a restart, until they are forgotten.
+// expectSalvage requires that a node keeps just some writes, and possible deletes with a question mark, across a restart, until they are forgotten.
 func (r *rivalry) expectSalvage(node string, want ...string) {
 	advice := "cellstone node salvage " + node
 	r.eventually("status lists the checkpoint", func() bool { return strings.Contains(r.text("status").stdout, advice) })
@@ -129,10 +131,14 @@ func (r *rivalry) expectSalvage(node string, want ...string) {
 	r.dev("kill "+node, "restart "+node)
 	for _, flags := range [][]string{nil, {"--forget"}} {
 		var listed []string
-		for _, w := range r.insist(append([]string{"node", "salvage", node}, flags...)...).list("writes") {
+		salvage := r.insist(append([]string{"node", "salvage", node}, flags...)...)
+		for _, w := range salvage.list("writes") {
 			if w["table"] == "default" {
 				listed = append(listed, fmt.Sprint(strings.TrimPrefix(w["key"].(string), r.tag), "=", w["value"]))
 			}
+		}
+		for _, w := range salvage.list("maybe_deleted") {
+			listed = append(listed, strings.TrimPrefix(w["key"].(string), r.tag)+"?")
 		}
 		if !slices.Equal(listed, want) {
 			r.t.Fatalf("the salvage of %s lists %.200q, and should list %q", node, listed, want)
@@ -151,11 +157,11 @@ func TestAnAdoptedLearnerReplacesAVoterWhoseRowsCanBeSalvaged(t *testing.T) {
 	r.insist("get", r.tag+"/changed").has(`{"value": "new"}`)
 	r.ok("get", r.tag+"/added").has(`{"value": "new"}`)
 
-	if all := r.insist("node", "salvage", r.voter, "--all").list("writes"); len(all) != 257 {
+	if all := r.insist("node", "salvage", r.voter, "--all").list("writes"); len(all) != 258 {
 		t.Errorf("--all lists %d rows", len(all))
 	}
 	r.run("node", "salvage", r.voter, "--checkpoint=../store/000001", "--forget", "--accept-loss").fails(1, "unknown_checkpoint")
-	r.expectSalvage(r.voter, "/changed=old")
+	r.expectSalvage(r.voter, "/changed=old", "/deleted=old", "/added?")
 }
 
 func TestTheWritesOfALearnerThatIsNotAdoptedCanBeSalvaged(t *testing.T) {
@@ -164,7 +170,7 @@ func TestTheWritesOfALearnerThatIsNotAdoptedCanBeSalvaged(t *testing.T) {
 	r.ok("node", "trust", r.learner, "--accept-loss") // Without --adopt, that chooses nothing.
 	r.choose(r.voter)
 	r.insist("get", r.tag+"/changed").has(`{"value": "old"}`)
-	r.expectSalvage(r.learner, "/added=new", "/changed=new")
+	r.expectSalvage(r.learner, "/added=new", "/changed=new", "/deleted?")
 }
 
 // The node's ranges moved in the writes that were given up, so it exits. The operator empties its folder as it says.

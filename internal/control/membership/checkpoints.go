@@ -37,7 +37,7 @@ func (m *Member) readCheckpoint(_ context.Context, req adminapi.CheckpointReques
 		return page, m.checkpointError(req.ID, err)
 	}
 	table := controller.DescribeCheckpoints(m.Map(), described)[0].Table
-	page.Next = next
+	page.Next, page.First, page.Last = next, described.Range.Bounds.First, described.Range.Bounds.Last
 	for _, c := range rows {
 		row := adminapi.DroppedWrite{Value: c.Row.Value, Deleted: c.Deleted, Version: int64(c.Row.Version)}
 		row.Table, row.Key = sharedtable.Unwrap(table, c.Key)

@@ -1,8 +1,12 @@
 package kv
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -21,6 +25,16 @@ const SegmentSize = 16
 
 // Encode returns the Value of a Scan of s.
 func (s Segment) Encode() []byte { return codec.AppendWord(codec.AppendWord(nil, s.First), s.Last) }
+
+// cursorFormat is the first byte of a scan's cursor.
+const cursorFormat = 1
+
+// ScanCursor returns the text by which a client names an encoded Segment, and the key to start after. It has a format, those
+// two, and a checksum.
+func ScanCursor(segment, after []byte) string {
+	b := slices.Concat([]byte{cursorFormat}, segment, after)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
 
 // ParseSegment is the inverse of Encode.
 func ParseSegment(b []byte) (s Segment, ok bool) {

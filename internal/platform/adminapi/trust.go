@@ -1,6 +1,10 @@
 package adminapi
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
 
 // The methods that read and delete the checkpoints of the node that is called.
 var (
@@ -61,4 +65,8 @@ type CheckpointRequest struct {
 type CheckpointPage struct {
 	Rows []DroppedWrite `json:"rows"`
 	Next []byte         `json:"next,omitempty"`
+
+	// The replica's positions.
+	First keyspace.Position `json:"first"`
+	Last  keyspace.Position `json:"last"`
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -30,7 +32,8 @@ func (a *app) nodeSalvageCommand() *cobra.Command {
 This lists the rows in those checkpoints that their tables now lack, or have
 with another value or version. A key that was written again since is listed too,
 so check each one. A row with a ttl is listed with its expiry, even if that has
-passed. A delete is listed only if the replica had yet to apply it.
+passed. Keys that the table has and a checkpoint lacks are listed apart, as maybe
+deleted. Those include the keys that have been created since.
 
 The node keeps its checkpoints until --forget. That deletes only what this run
 has listed, and only once the list is written out.`,
@@ -85,11 +88,13 @@ func (s *nodeSalvage) run(ctx context.Context) error {
 				"so a list would leave out what a trust is about to drop; nothing was changed", c.Range, c.ID).
 				advise("Run this again once the range has gone on, or add --all.")
 		}
-		rows, err := s.droppedRows(ctx, c)
-		if err != nil {
+		if err := s.addDropped(ctx, c, &listing); err != nil {
 			return err
 		}
-		listing.Writes = append(listing.Writes, rows...)
+	}
+	if len(listing.MaybeDeleted) > 0 {
+		s.app.progress("The keys that are listed as maybe deleted are in their tables, and not in a checkpoint. " +
+			"Either their deletes were dropped, or they are newer than that replica. So check each one.")
 	}
 	listing.Partial, listing.Uncertain = len(checkpoints) > 0, len(checkpoints) > 0
 	if err := s.app.printDropped(listing, fields{"node": s.request.Node, "checkpoints": list(checkpoints)}); err != nil || !s.forget {
@@ -118,30 +123,58 @@ func (s *nodeSalvage) compares(c adminapi.Checkpoint) bool {
 	return !s.all && !c.Internal && !c.TableLost
 }
 
-// droppedRows reads a checkpoint. It compares the rows as a client would, so it finds their home wherever that is now.
-func (s *nodeSalvage) droppedRows(ctx context.Context, c adminapi.Checkpoint) (dropped []adminapi.DroppedWrite, _ error) {
+// addDropped lists a checkpoint. It compares the rows as a client would, so it finds their home wherever that is now.
+func (s *nodeSalvage) addDropped(ctx context.Context, c adminapi.Checkpoint, listing *adminapi.SalvagePage) error {
 	store, err := s.app.connect()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer store.Close()
-	req := s.request
+	unreadable := func(err error) error {
+		return classify(err).advise("Table %s could not be read. --all lists the rows without comparing them, and finds no deletes.", c.Table)
+	}
+	req, keys := s.request, checkpointKeys{}
 	req.ID = c.ID
-	for {
-		page, err := adminapi.MethodReadCheckpoint.Call(ctx, s.target, req)
-		if err != nil {
-			return nil, err
+	var page adminapi.CheckpointPage
+	for more := true; more; more, req.Cursor = page.Next != nil, page.Next {
+		if page, err = adminapi.MethodReadCheckpoint.Call(ctx, s.target, req); err != nil {
+			return err
 		}
 		if s.compares(c) {
+			keys.add(page.Rows)
 			if page.Rows, err = withoutKept(ctx, store, page.Rows); err != nil {
-				return nil, classify(err).advise("Table %s could not be read. --all lists the rows without comparing them.", c.Table)
+				return unreadable(err)
 			}
 		}
-		dropped = append(dropped, page.Rows...)
-		if req.Cursor = page.Next; page.Next == nil {
-			return dropped, nil
+		listing.Writes = append(listing.Writes, page.Rows...)
+	}
+	if !s.compares(c) {
+		return nil
+	}
+	tables, err := s.tablesOf(ctx, c)
+	if err != nil {
+		return unreadable(err)
+	}
+	deletes, err := keys.lacking(ctx, store, tables, kv.Segment{First: page.First, Last: page.Last})
+	if err != nil {
+		return unreadable(err)
+	}
+	listing.MaybeDeleted = append(listing.MaybeDeleted, deletes...)
+	return nil
+}
+
+// tablesOf returns the names under which clients read a checkpoint's table. A group of shared tables has many.
+func (s *nodeSalvage) tablesOf(ctx context.Context, c adminapi.Checkpoint) (names []string, _ error) {
+	if !sharedtable.IsGroup(c.Table) {
+		return []string{c.Table}, nil
+	}
+	all, err := s.target.Tables(ctx)
+	for _, table := range all {
+		if table.Group == c.Table {
+			names = append(names, table.Name)
 		}
 	}
+	return names, err
 }
 
 // withoutKept returns the rows that their tables lack, or have otherwise.
