@@ -76,7 +76,7 @@ func follow(name string) (string, error) {
 		folder, base := filepath.Split(path)
 		folder, err := filepath.EvalSymlinks(cmp.Or(folder, "."))
 		if err != nil {
-			return "", err
+			return "", &fs.PathError{Op: "open", Path: name, Err: cmp.Or(errors.Unwrap(err), err)}
 		}
 		if base == "" {
 			return "", &fs.PathError{Op: "open", Path: name, Err: syscall.EISDIR}
