@@ -333,6 +333,13 @@ func TestStoryACellSettlesIfItsMapMissedTheSameMovesAsATrustedReplica(t *testing
 	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(1+st.telling%2, func(*cell.Map) {}) })
 }
 
+// A former member's node still has copies that were frozen in the history which the trust gives up.
+func TestStoryACopyInPiecesIsNeverOfAHistoryThatATrustGaveUp(t *testing.T) {
+	settings := plainSettings(6, 3)
+	settings.copiesInPieces = true
+	tell(t, settings, func(st *stage) { st.missMovesWithTheMap(1+st.telling%2, func(*cell.Map) {}) })
+}
+
 // A former member is killed before its store has the tombstone, and returns as a learner with a longer log than the laggard's.
 func TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed(t *testing.T) {
 	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(1, st.killAllWithMap) })

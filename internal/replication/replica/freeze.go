@@ -37,6 +37,6 @@ func (r *Replica) ProposeFreeze() bool {
 // allowFrozen lets a request be met with a frozen replica, if that is of the present term and generation.
 func (t *leaderState) allowFrozen(req *snapshot.Request) {
 	first, _ := t.replica.log.FirstIndex()
-	req.LogStart = first - 1
+	req.LogStart, req.Term = first-1, t.replica.term
 	req.OldestOffer = max(req.LogStart, t.opening, t.reshaping)
 }

@@ -56,7 +56,8 @@ func (r *Receiver) dropSuperseded(offer *Message) {
 		if a.state.Range.ID != offer.State.Range.ID || a.installing || sameEntry(a.state, offer.State) && offer.Piece.Of != 0 {
 			continue
 		}
-		if !a.hasSource() || r.node.Now()-a.progressed >= stallLimit || offer.LogStart > a.state.Index {
+		isGivenUp := cell.TrustEpochOf(offer.State.Term) > cell.TrustEpochOf(a.state.Term)
+		if !a.hasSource() || r.node.Now()-a.progressed >= stallLimit || offer.LogStart > a.state.Index || isGivenUp {
 			r.drop(a)
 		}
 	}

@@ -87,7 +87,7 @@ func (s *Sender) forgetIf(chosen func(*frozen) bool) {
 func (s *Sender) offerFrozen(t *outgoing) bool {
 	i := slices.IndexFunc(s.frozen, func(f *frozen) bool {
 		state := &f.export.State
-		return state.Range.ID == t.Range && state.Index >= t.OldestOffer && s.node.Now() < f.until
+		return state.Range.ID == t.Range && state.Term == t.Term && state.Index >= t.OldestOffer && s.node.Now() < f.until
 	})
 	if i < 0 || t.OldestOffer == 0 {
 		return false

@@ -59,7 +59,7 @@ func newTrio(t rapid.TB, rowSize int) *trio {
 	w.receiver = NewReceiver(trioNode{w, 2}, w.to.store, w.to)
 	w.receiver.Self = 2
 	w.state = store.State{Range: cell.NewRange(1, keyspace.Whole(1), []cell.NodeID{1, 2, 3}), Index: 8, Term: 2}
-	w.request = Request{Range: 1, To: w.state.Range.Replicas[1].ID, Repair: true, LogStart: 1, OldestOffer: 1}
+	w.request = Request{Range: 1, To: w.state.Range.Replicas[1].ID, Repair: true, LogStart: 1, OldestOffer: 1, Term: w.state.Term}
 	var rows []eval.Change
 	for i := range largeChunks {
 		value := bytes.Repeat([]byte{byte(i)}, rowSize)
@@ -187,6 +187,11 @@ func TestACopyInPiecesResumes(t *testing.T) {
 func TestACopyInPiecesStartsAgainIfItIsOfNoUse(t *testing.T) {
 	for name, fault := range map[string]func(*trio){
 		"the log has been trimmed": func(w *trio) { w.request.LogStart = w.state.Index },
+		"a trust has given up its history": func(w *trio) {
+			w.state.Term = cell.TermsPerTrust + 1
+			w.write(eval.Change{Key: []byte("trusted")})
+			w.request.OldestOffer, w.request.Term = 1, w.state.Term // The new history's indexes may be lower.
+		},
 		"every source restarts": func(w *trio) {
 			for id, s := range w.senders {
 				s.Forget(1)
@@ -275,7 +280,7 @@ func TestASmallRangeDoesNotWaitForLargeCopies(t *testing.T) {
 				export, err := w.from.store.Export(large.Range)
 				w.must(err)
 				leader.Freeze(export)
-				large.OldestOffer = 1
+				large.OldestOffer, large.Term = 1, export.State.Term
 			}
 			w.run(func() bool {
 				leader.Send(large)

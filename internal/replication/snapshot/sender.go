@@ -19,6 +19,7 @@ type Request struct {
 	// Only a leader sets these, and only it offers copies in pieces.
 	LogStart    uint64 // Its log has every entry after this.
 	OldestOffer uint64 // The lowest index of a frozen replica that it may offer.
+	Term        uint64 // Its own, which that replica must have. The node may still keep one from a history that a trust gave up.
 
 	Unwanted bool // In a request that has finished: the transfer ended with that step.
 }
