@@ -12,7 +12,7 @@ the faults were in new code that merged cleanly and went round a fix. We read bo
 | Requests are counted before the clocks are read | The intake had moved. | The turn counts, and passes the count. | `TestNoRequestIsJudgedByATimeFromBeforeItArrived` |
 | A planned stop leaves a seal | The loop now sleeps in `epoll`, and the seal did not wake it. | Every event goes through `postWithin` or `offer`. | `TestASealWakesAnIdleLoop` |
 | A fleet's restore is claimed in its map | A drop read the old row. | It asks for the claim. | `TestATableIsNotDroppedWhileItsFleetIsBeingRestored` |
-| Schedulers know of revocations | Their constructor had moved. | It is passed. No test of the node had noticed. | `TestASchedulerInAFleetIsGivenEveryFieldOfItsConfig` |
+| Schedulers know of revocations | Their constructor had moved. | It is passed. The node's tests of tokens had not noticed. | `TestASchedulerInAFleetIsGivenEveryFieldOfItsConfig` |
 | Redis refuses what waited behind an unknown command ([5013](5013-behind-an-unknown-take.md)) | Cart commands pass through no lane. | Those whose bytes had arrived are refused. | `TestWhatWaitedBehindAnUnknownCartCommandIsRefused` |
 
 The first draft of the last test passed without the fix. It lost an answer until the timeout, and the rule for stalls already refuses what was sent before one. The gap is only an early doubt:
