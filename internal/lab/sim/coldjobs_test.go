@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -228,12 +227,11 @@ func TestStoryRequestsDoNotPileUpInTheMetadataRangeWhileTheDirectoryIsDown(t *te
 	})
 }
 
-// Only the third cell knows that it runs the tasks, and the home cannot reach it.
-func TestStoryAHomeRestoredWithItsStandbyRunsNoTaskThatASilentCellHas(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "records-19", Symptom: `two instances`}) {
-		return
-	}
-	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+// P11 assumes that this does not happen. Only the third cell knows that it runs the tasks, and the home cannot reach it.
+// So the home sees what it would after a power cut beside a dead cell, where P13 has it start tasks.
+func TestATaskRunsTwiceIfItsHomeIsRestoredWithItsStandbyBesideASilentCell(t *testing.T) {
+	leaveToFullRun(t)
+	outcome := playFleetJobs(newWorld(*firstSeed, openTrace(t)), fleetWithJobs(), func(sc *scene, service *jobcheck.Order) {
 		sc.holdMarksBack()
 		j := sc.owners.place(service)
 		sc.owners.expectReruns(j, sc.now)
@@ -247,4 +245,7 @@ func TestStoryAHomeRestoredWithItsStandbyRunsNoTaskThatASilentCellHas(t *testing
 		standbyGoesBack()
 		sc.wait(4 * job.LeaseWait)
 	})
+	if outcome.Failure == nil || !strings.Contains(outcome.Failure.Error(), "two instances") {
+		t.Errorf("the run ended with %v; if the assumption is no longer needed, take it out of docs/promises", outcome.Failure)
+	}
 }

@@ -22,26 +22,33 @@ import (
 // tellOfFleetJobs gives a story a service that has yet to be submitted. The scene's
 // cells are those of its record.
 func tellOfFleetJobs(t *testing.T, story func(*scene, *jobcheck.Order)) {
+	tellOfFleetJobsWith(t, fleetWithJobs(), story)
+}
+
+func fleetWithJobs() fleetSettings {
 	settings := plainFleet()
 	settings.cell.nodes, settings.cell.batch, settings.drift = 5, 2, 0.1
-	tellOfFleetJobsWith(t, settings, story)
+	return settings
 }
 
 func tellOfFleetJobsWith(t *testing.T, settings fleetSettings, story func(*scene, *jobcheck.Order)) {
 	leaveToFullRun(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+seedsToRun(fleetTellings); seed++ {
-		outcome := playFleet(newWorld(seed, openTrace(t)).withJobs(), settings, func(g *globe) {
-			sc, service := &scene{globe: g}, g.owners.plainService(cell.PoolBatch, 3)
-			sc.home, sc.standby = g.site(sc.jobShard(service).Home.Cell), g.site(sc.jobShard(service).Standby.Cell)
-			sc.third = slices.DeleteFunc(g.sites(), func(s *site) bool { return s == sc.home || s == sc.standby })[0]
-			g.wait(3 * time.Second) // The cells hear of each other's room.
-			story(sc, service)
-		})
-		if outcome.Failure != nil {
+		if outcome := playFleetJobs(newWorld(seed, openTrace(t)), settings, story); outcome.Failure != nil {
 			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
 		}
 	}
+}
+
+func playFleetJobs(w *world, settings fleetSettings, story func(*scene, *jobcheck.Order)) Outcome {
+	return playFleet(w.withJobs(), settings, func(g *globe) {
+		sc, service := &scene{globe: g}, g.owners.plainService(cell.PoolBatch, 3)
+		sc.home, sc.standby = g.site(sc.jobShard(service).Home.Cell), g.site(sc.jobShard(service).Standby.Cell)
+		sc.third = slices.DeleteFunc(g.sites(), func(s *site) bool { return s == sc.home || s == sc.standby })[0]
+		g.wait(3 * time.Second) // The cells hear of each other's room.
+		story(sc, service)
+	})
 }
 
 func (sc *scene) jobShard(o *jobcheck.Order) fleet.Span {
