@@ -118,6 +118,8 @@ func (inv *Inventory) Place(ctx context.Context, id string, lines []Line, order 
 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a call
 // whose outcome was unknown from taking effect later.
+//
+// If the order was placed with WaitRemote, or has been archived, Cancel answers only once the standby has the cancel too.
 func (inv *Inventory) Cancel(ctx context.Context, id string) (Cart, error) {
 	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
 		return d.state.protocol.Cancel(d, id)

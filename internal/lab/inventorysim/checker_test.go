@@ -52,6 +52,7 @@ type cart struct {
 	asked      [][]inventory.Line // All the lines that any call has given.
 	mayExist   int                // The writes that were not refused, or have not been yet.
 	cancelSent bool
+	refunded   bool // A cancel was acknowledged that began after the order had waited.
 
 	acknowledged bool        // As placed.
 	waited       bool        // With wait_remote.
@@ -162,6 +163,8 @@ func (ck *checker) checkCart(c *cart, shard, archive rows) {
 		ck.w.failf("invariant 2: cart %v has the lines %v, which nobody asked for", c.id, units)
 	case c.record.State != 0 && c.mayExist == 0:
 		ck.w.failf("invariant 2: cart %v is %v, though every call was refused", c.id, c.record.State)
+	case c.refunded && c.record.State != inventory.Canceled:
+		ck.w.failf("invariant 3: the cancel of order %v was acknowledged, and it is %v", c.id, c.record.State)
 	case ck.mustBePlaced(c) && (c.record.State != inventory.Placed || !bytes.Equal(c.record.Order, c.order)):
 		ck.w.failf("invariant 3: order %v was acknowledged, and is %v", c.id, c.record.State)
 	}

@@ -29,6 +29,12 @@ func skipStandby(cmd *kv.Command, _ *kv.Op)  { cmd.WaitRemote = false }
 func dropCondition(_ *kv.Command, op *kv.Op) { op.If = kv.Condition{} }
 func dropGuard(_ *kv.Command, op *kv.Op)     { op.Guard = kv.Guard{} }
 
+func skipStandbyToCancel(cmd *kv.Command, op *kv.Op) {
+	if record, _ := inventory.DecodeRecord(op.Value); record.State == inventory.Canceled && !record.Sealed {
+		skipStandby(cmd, op)
+	}
+}
+
 // only limits a change to the operations with one test.
 func only(test kv.Test, change func(*kv.Command, *kv.Op)) func(*kv.Command, *kv.Op) {
 	return func(cmd *kv.Command, op *kv.Op) {
@@ -76,6 +82,7 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 		in("a sealed order is canceled twice", carts, kv.Put, "/canceled/", dropCondition),
 		in("a cart is a key with a ttl", carts, kv.Put, "/cart/", func(_ *kv.Command, op *kv.Op) { op.TTL = time.Second }),
 		in("an order ignores wait_remote", carts, kv.Put, "/cart/", only(kv.IfAbsent, skipStandby)),
+		in("the cancel of an order that waited does not", carts, kv.Put, "/cart/", only(kv.IfValue, skipStandbyToCancel)),
 		in("a shard sells on after a failover", carts, kv.Check, "/open", dropCondition),
 		in("a shard opens before settled is on its standby", carts, kv.Put, "/settled", skipStandby),
 		in("a replayed write does not check settled", carts, kv.Check, "/settled", only(kv.IfAbsent, dropCondition)),

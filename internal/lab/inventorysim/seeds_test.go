@@ -219,7 +219,9 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 		s.write("hold", c, lines, func() (inventory.Cart, error) { return inv.Hold(d, c.id, lines, s.upTo(2*time.Second)) })
 	case 3:
 		c.cancelSent = true
-		answer, _ := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id) })
+		waited := c.waited
+		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id) })
+		c.refunded = c.refunded || ok && waited
 		if answer.Sealed && !answer.Duplicate {
 			s.seen["cancel of a sealed order"]++
 		}

@@ -133,8 +133,8 @@ func TestAReadOfAnArchivedOrderSaysThatItsShardIsClosed(t *testing.T) {
 		st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
 		st.task.Sleep(2 * twoCells.Keep)
 		st.requireCode("", st.inv.ArchiveCarts(st.driver(), east))
-		st.stalled[st.shard(east)], c.cancelSent = st.now+time.Second, true
-		st.requireCode("", errorIn(st.inv.Cancel(st.driver(), c.id)))
+		st.stalled[st.shard(east)], c.cancelSent = st.now+time.Hour, true
+		st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id)))
 		st.shard(east).failOver(st.now)
 		found, err := st.inv.Cart(st.driver(), c.id)
 		st.require(err == nil && found.State == inventory.Placed && found.ShardClosed, "after its cancel was dropped, a read gave %+v, %v", found, err)

@@ -57,7 +57,7 @@ func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, wai
 		return Cart{}, failf(BadRequest, "the inventory has no standby to wait for")
 	}
 	return c.update(id, change{likelyNew: len(lines) > 0, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
-		next := Record{State: Placed, Lines: lines, Order: order}
+		next := Record{State: Placed, Lines: lines, Order: order, Waited: waitRemote}
 		if len(lines) == 0 {
 			next.Lines = old.Lines
 		}
@@ -82,12 +82,13 @@ func checkUnfinished(id CartID, r Record) error {
 }
 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a late attempt.
+// If the order is sure to survive a failover, it answers only once the cancel is too.
 func (inv *Inventory) Cancel(d Driver, id CartID) (Cart, error) {
-	return inv.begin(d).update(id, change{apply: func(old Record) (Record, error) {
+	return inv.begin(d).update(id, change{cancels: true, apply: func(old Record) (Record, error) {
 		if old.State == Canceled || old.State == Expired {
 			return old, nil
 		}
-		return Record{State: Canceled, Lines: old.Lines, Order: old.Order, Sealed: old.Sealed}, nil
+		return Record{State: Canceled, Lines: old.Lines, Order: old.Order, Sealed: old.Sealed, Waited: old.Waited}, nil
 	}})
 }
 
@@ -130,6 +131,16 @@ type storedCart struct {
 	Record         // Zero if there is none.
 	row    kv.Item // In the shard.
 	tooOld bool    // The shard has no row, and will never take one with this id.
+
+	canceledApart bool // It is a sealed order, whose cancel is a row of its own.
+}
+
+// needsSafeCancel reports whether the cart is an order that a failover may be unable to drop, though it could drop a cancel.
+func (s storedCart) needsSafeCancel() bool {
+	if s.State == Placed || s.canceledApart {
+		return s.Waited || s.Sealed
+	}
+	return s.Waited && s.row.Found // What the archive has is safe.
 }
 
 func decodeCart(row kv.Item) (found storedCart, err error) {
@@ -159,7 +170,7 @@ func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, err
 		found, err = c.findInArchive(id)
 	}
 	if rows[2].Found && found.State == Placed {
-		found.State = Canceled
+		found.State, found.canceledApart = Canceled, true
 	}
 	return found, err
 }

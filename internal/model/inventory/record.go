@@ -52,6 +52,9 @@ type Record struct {
 	Order   []byte       // The shop's own text.
 	Expires kv.Timestamp // Of a hold. Until it has been expired, a hold can still be placed.
 	Sealed  bool         // It is in the archive or on its way there, and its row never changes again. See Shard.canceledKey.
+
+	// Waited says that the order was placed with waitRemote, so its cancel waits too.
+	Waited bool
 }
 
 // Units returns the lines that the cart has taken from the stock.
@@ -84,11 +87,17 @@ func difference(old, next Record) (lines []Line) {
 
 const recordFormat = 1
 
+const (
+	recordSealed = 1 << iota
+	recordWaited
+	recordFlags = 1<<iota - 1
+)
+
 func (r Record) encode() []byte {
 	const usualHeader, usualLine = 16, 24
 	b := codec.AppendUint(make([]byte, 0, usualHeader+usualLine*len(r.Lines)+len(r.Order)), recordFormat)
 	b = codec.AppendUint(b, r.State)
-	b = codec.AppendBool(b, r.Sealed)
+	b = codec.AppendUint(b, codec.Flag(r.Sealed, recordSealed)|codec.Flag(r.Waited, recordWaited))
 	b = codec.AppendInt(b, r.Expires)
 	b = codec.AppendUint(b, len(r.Lines))
 	for _, line := range r.Lines {
@@ -105,13 +114,14 @@ func DecodeRecord(value []byte) (Record, error) {
 	} else if format == 0 {
 		r.Fail()
 	}
-	record := Record{State: State(r.UintUpTo(uint64(Expired))), Sealed: r.Bool(), Expires: kv.Timestamp(r.Int())}
+	state, flags := State(r.UintUpTo(uint64(Expired))), r.UintUpTo(recordFlags)
+	record := Record{State: state, Sealed: flags&recordSealed != 0, Waited: flags&recordWaited != 0, Expires: kv.Timestamp(r.Int())}
 	for range r.UintUpTo(MaxLines) {
 		record.Lines = append(record.Lines, Line{string(r.Bytes()), r.Int()})
 	}
 	record.Order = r.Bytes()
 	sorted, err := checkLines(record.Lines)
-	if r.Finish() != nil || err != nil || record.State == 0 || !slices.Equal(sorted, record.Lines) || record.Sealed && record.State == Held {
+	if r.Finish() != nil || err != nil || record.State == 0 || !slices.Equal(sorted, record.Lines) || flags != 0 && record.State == Held {
 		return Record{}, failf(Damaged, "the row of a cart cannot be decoded")
 	}
 	return record, nil

@@ -72,7 +72,8 @@ type reopening struct {
 func (r reopening) run() error { return r.persist(r.attempt) }
 
 func (r reopening) attempt() error {
-	result, err := r.exec(Carts, kv.Command{Ops: []kv.Op{get(r.shard.key(rowSettled)), get(r.shard.key(rowOpen))}})
+	rows := []kv.Op{get(r.shard.key(rowSettled)), get(r.shard.key(rowOpen)), get(r.shard.key(rowReplaying))}
+	result, err := r.exec(Carts, kv.Command{Ops: rows})
 	if err != nil {
 		return err
 	}
@@ -90,7 +91,7 @@ func (r reopening) attempt() error {
 	}
 	stillSettled := kv.Op{Kind: kv.Check, Key: r.shard.key(rowSettled), If: unchanged(settledRow)}
 	if settled < r.lossEpoch && r.salvage != nil {
-		if err := r.replay(settled, stillSettled); err != nil {
+		if err := r.replay(settled, stillSettled, result.Items[2]); err != nil {
 			return err
 		}
 	}
@@ -111,31 +112,55 @@ func (s Shard) setToLossEpoch(row string, lossEpoch int64) []kv.Op {
 }
 
 // replay writes each key's last dropped value. Nothing needs merging, because the shard has been closed since.
-func (r reopening) replay(settled int64, stillSettled kv.Op) error {
+//
+// The row `replaying` has the last key that has been written. So no later attempt, nor another caller, writes a cart again, which
+// would repeat it in the change feed.
+func (r reopening) replay(settled int64, stillSettled kv.Op, progress kv.Item) error {
 	dropped, err := r.salvage(r.Driver, uint64(settled))
 	if err != nil {
 		return err
 	}
-	prefix := r.shard.key("")
-	last := map[string]kv.Op{}
-	for _, w := range dropped {
-		row, ours := bytes.CutPrefix(w.Key, prefix)
-		switch {
-		case !ours || slices.Contains([]string{rowOpen, rowSettled, rowReplaying}, string(row)):
-		case w.Deleted:
-			last[string(row)] = kv.Op{Kind: kv.Delete, Key: w.Key}
-		default:
-			last[string(row)] = kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value}
-		}
-	}
-	writes := slices.SortedFunc(maps.Values(last), func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
-	guards := []kv.Op{stillSettled, {Kind: kv.Put, Key: r.shard.key(rowReplaying)}}
+	writes := slices.DeleteFunc(r.lastWrites(dropped), func(op kv.Op) bool { return bytes.Compare(op.Key, progress.Value) <= 0 })
 	for _, batch := range batches(writes, func(op kv.Op) int { return len(op.Value) }) {
-		if err := mustHold(r.exec(Carts, kv.Command{Ops: slices.Concat(guards, batch)})); err != nil {
+		advance := kv.Op{Kind: kv.Put, Key: r.shard.key(rowReplaying), If: unchanged(progress), Value: batch[len(batch)-1].Key}
+		if err := mustHold(r.exec(Carts, kv.Command{Ops: slices.Concat([]kv.Op{stillSettled, advance}, batch)})); err != nil {
 			return err
 		}
+		progress = kv.Item{Found: true, Value: advance.Value}
 	}
 	return nil
+}
+
+// lastWrites returns one write for each of the shard's keys, in order.
+//
+// The feed leaves out a seal, so one that was dropped together with its cart's last change gives way to that change. Nothing
+// has relied on it, since it never reached the standby. But it stays if the order's cancel follows, which is then the feed's last word.
+func (r reopening) lastWrites(dropped []DroppedWrite) []kv.Op {
+	prefix := r.shard.key("")
+	last, unsealed := map[string]kv.Op{}, map[CartID]kv.Op{}
+	for _, w := range dropped {
+		row, ours := bytes.CutPrefix(w.Key, prefix)
+		if !ours || slices.Contains([]string{rowOpen, rowSettled, rowReplaying}, string(row)) {
+			continue
+		}
+		op := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value}
+		if w.Deleted {
+			op = kv.Op{Kind: kv.Delete, Key: w.Key}
+		}
+		if last[string(w.Key)] = op; !DescribesCart(w.Key) {
+			continue
+		}
+		switch id, _, changed, err := CartOfChange(w.Key, w.Value); {
+		case w.Deleted || err != nil || bytes.HasPrefix(row, []byte(rowCanceled)):
+			delete(unsealed, id)
+		case changed:
+			unsealed[id] = op
+		}
+	}
+	for _, op := range unsealed {
+		last[string(op.Key)] = op
+	}
+	return slices.SortedFunc(maps.Values(last), func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
 }
 
 // settle writes `settled`, even if it is there already, and waits for the standby.

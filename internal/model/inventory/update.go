@@ -15,6 +15,7 @@ type change struct {
 
 	likelyNew  bool // Try to write the cart without reading it first.
 	waitRemote bool
+	cancels    bool
 }
 
 // maxIDLead is how far ahead of the caller's clock a new cart's id may be dated. A later one could not be archived in time.
@@ -86,10 +87,11 @@ func (u *update) attempt() error {
 		return err
 	}
 	u.answer = Cart{ID: u.id, Record: next, Duplicate: duplicate, Fetched: u.fetched}
+	cancelWaits := u.cancels && old.needsSafeCancel() && !u.layout.NoStandby
 	switch {
 	case !u.answer.Duplicate:
-		return u.write(old, next, value)
-	case u.waitRemote && old.row.Found:
+		return u.write(old, next, value, u.waitRemote || cancelWaits)
+	case u.waitRemote && old.row.Found || cancelWaits:
 		return u.awaitStandby(old)
 	}
 	return nil
@@ -97,14 +99,23 @@ func (u *update) attempt() error {
 
 // awaitStandby returns once the shard's standby has a cart that an earlier attempt wrote.
 func (u *update) awaitStandby(old storedCart) error {
-	u.doubt = true // The order stands, so no error may say that nothing was taken.
+	u.doubt = true // The change stands, so no error may say that nothing was done.
 	u.old = nil
 	check := kv.Op{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)}
-	return mustHold(u.needingStandby(u.waitRemote).execInShard(u.shard, u.protected(u.shard.whileOpen(check, add(u.shard.key(rowHorizon), 0))...)))
+	switch {
+	case old.canceledApart:
+		check.Key, check.If = u.shard.canceledKey(u.id), kv.Condition{Test: kv.IfPresent}
+	case old.State == Placed && !old.needsSafeCancel():
+		// It was first placed without waiting. A seal makes its cancel wait, and is no change to the feed.
+		old.Sealed = true
+		check.Kind, check.Value = kv.Put, old.encode()
+	}
+	ops := u.shard.whileOpen(check, add(u.shard.key(rowHorizon), 0))
+	return mustHold(u.needingStandby(u.waitRemote).execInShard(u.shard, u.protected(ops...)))
 }
 
 // write changes the cart and its units in one transaction, which also receives the credits.
-func (u *update) write(old storedCart, next Record, value []byte) error {
+func (u *update) write(old storedCart, next Record, value []byte, waits bool) error {
 	assert(old.State == 0 || old.State == Held || old.State == Placed && next.State == Canceled, "a finished cart takes no units")
 	lines := difference(old.Record, next)
 	ops := append(make([]kv.Op, 0, 2+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
@@ -132,7 +143,7 @@ func (u *update) write(old storedCart, next Record, value []byte) error {
 	}
 
 	sent := u.Now()
-	result, err := u.needingStandby(u.waitRemote).execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: u.waitRemote})
+	result, err := u.needingStandby(u.waitRemote).execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: waits})
 	if u.doubt.note(err); err != nil {
 		return err
 	}

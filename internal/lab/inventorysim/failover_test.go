@@ -1,0 +1,105 @@
+package inventorysim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+func TestACancelIsAsSafeAsItsOrder(t *testing.T) {
+	for name, c := range map[string]struct {
+		places   []bool // Whether each call waits.
+		archived bool
+		want     inventory.Code // While the standby takes nothing.
+	}{
+		"an order that did not wait":      {places: []bool{false}},
+		"an order that waited":            {places: []bool{true}, want: inventory.Unknown},
+		"an order whose repeat waited":    {places: []bool{false, true}, want: inventory.Unknown},
+		"an order that has been archived": {places: []bool{false}, archived: true, want: inventory.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, twoCells, func(st story) {
+				st.stock("mug", 100)
+				order := st.newCart(east, mugs(2))
+				for _, waits := range c.places {
+					st.requireCode("", errorIn(st.inv.Place(st.driver(), order.id, order.lines, order.order, waits)))
+				}
+				if c.archived {
+					st.task.Sleep(2 * twoCells.Keep)
+					st.requireCode("", st.inv.ArchiveCarts(st.driver(), east))
+				}
+				st.stalled[st.shard(east)], order.cancelSent = st.now+time.Minute, true
+				for range 2 { // A repeat finds the cart canceled, and must still wait.
+					st.requireCode(c.want, errorIn(st.inv.Cancel(st.driver(), order.id)))
+				}
+				st.task.Sleep(time.Minute)
+				st.requireCode("", errorIn(st.inv.Cancel(st.driver(), order.id)))
+				st.shard(east).failOver(time.Hour)
+				st.shard(east).addStandby()
+				st.reopen(st.inv, st.driver(), east, true)
+				found, err := st.inv.Cart(st.driver(), order.id)
+				st.require(err == nil && found.State == inventory.Canceled, "after the failover, a read gave %+v, %v", found, err)
+			})
+		})
+	}
+}
+
+// A feedDriver notes what the feed would show of the writes that it sees succeed.
+type feedDriver struct {
+	driver
+	changes map[inventory.CartID][]inventory.State
+}
+
+func (d feedDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	result := d.driver.Exec(table, cmd)
+	for _, op := range cmd.Ops {
+		if result.Code == kv.OK && op.Kind == kv.Put && inventory.DescribesCart(op.Key) {
+			if id, record, changed, _ := inventory.CartOfChange(op.Key, op.Value); changed {
+				d.changes[id] = append(d.changes[id], record.State)
+			}
+		}
+	}
+	return result
+}
+
+func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 4000)
+		shard, want := st.shard(east), map[inventory.CartID][]inventory.State{}
+		st.stalled[shard] = st.now + time.Hour
+		for i := range 250 {
+			c := st.newCart(east, mugs(1))
+			st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
+			want[c.id] = []inventory.State{inventory.Placed}
+			if i < 2 { // This seals the order.
+				st.requireCode(inventory.Unknown, errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, true)))
+			}
+			if i == 0 {
+				c.cancelSent, want[c.id] = true, []inventory.State{inventory.Canceled}
+				st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id)))
+			}
+		}
+		shard.failOver(st.now)
+		shard.addStandby()
+		got := map[inventory.CartID][]inventory.State{}
+		reopen := func(d inventory.Driver) error {
+			return st.inv.Reopen(feedDriver{d.(driver), got}, east, uint64(shard.role.LossEpoch), func(inventory.Driver, uint64) ([]inventory.DroppedWrite, error) {
+				return shard.firstRetiredSince(0).dropped, nil
+			})
+		}
+		// Two callers race, and neither can finish until the new standby answers.
+		st.driver().Each(2, func(d inventory.Driver, _ int) {
+			if err := reopen(d); inventory.CodeOf(err) != inventory.Unavailable {
+				st.failf("a reopening without a standby gave %v", err)
+			}
+		})
+		st.task.Sleep(time.Hour)
+		st.requireCode("", reopen(st.driver()))
+		for id := range want {
+			st.require(fmt.Sprint(got[id]) == fmt.Sprint(want[id]), "the feed has %v for cart %v, and not %v", got[id], id, want[id])
+		}
+	})
+}
