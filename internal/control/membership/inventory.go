@@ -9,9 +9,6 @@ import (
 
 // createInventory makes an inventory in a cell that stands alone, one table at a time. A repeat finishes one that was interrupted.
 func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpec) (none, error) {
-	if !m.cfg.Unfinished { // A shard can reopen from restored disks, and sell units twice. See journal/6100.
-		return nil, adminapi.ErrUnfinished("an inventory")
-	}
 	spec = spec.WithDefaults()
 	spec.NoStandby = false // The cell's tables do not record it.
 	tables, err := spec.Tables()

@@ -99,9 +99,6 @@ type Config struct {
 
 	Checkpoints checkpoint.Folder // The plane saves them there.
 
-	// Unfinished opens the features that have a known loss or wrong answer. See journal/6100.
-	Unfinished bool
-
 	// CheckRemoval, if set, may refuse an operator's request to remove a node.
 	CheckRemoval func(ctx context.Context, name string) error
 

@@ -83,7 +83,6 @@ func (c *Cell) startNode(i int, exited func()) {
 	cfg := node.Config{
 		Name: name, Cell: "east-1", Region: "east", Domain: fmt.Sprintf("rack-%d", i+1), Pool: "checkout",
 		DataDir: filepath.Join(c.dir, name), Listen: c.Addrs[i], Join: c.Addrs, Access: credentials.Settings{Insecure: true},
-		Unfinished: true,
 	}
 	cfg.Policy.RangesPerNode = 2 // Every node leads, and keys fall in several ranges.
 	ctx, cancel := context.WithCancel(context.Background())

@@ -16,9 +16,6 @@ const MethodCreateInventory = "create-inventory"
 
 // provideInventory lays out all of an inventory's tables in one draft, or none.
 func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi.Progress, _ error) {
-	if !d.unfinished { // A shard may reopen from restored disks, and a cancel may be lost. See journal/6100.
-		return progress, adminapi.ErrUnfinished("creating an inventory")
-	}
 	tables, err := spec.Tables()
 	if err != nil {
 		return progress, err

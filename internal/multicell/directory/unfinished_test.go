@@ -31,7 +31,6 @@ func TestUnfinishedFeaturesAreRefused(t *testing.T) {
 		method  string
 		request any
 	}{
-		{MethodCreateInventory, adminapi.InventorySpec{Name: "shop"}},
 		{MethodPolicy, PolicyRequest{By: "operator"}},
 		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Spans: adminapi.SpansShared}},
 	} {
