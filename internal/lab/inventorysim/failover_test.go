@@ -75,7 +75,7 @@ func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
 			st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false)))
 			want[c.id] = []inventory.State{inventory.Placed}
 			if i < 2 { // This seals the order.
-				st.requireCode(inventory.Unknown, errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, true)))
+				st.requireCode(inventory.Unknown, errorIn(st.inv.Place(st.driver(), c.id, nil, c.order, true)))
 			}
 			if i == 0 {
 				c.cancelSent, want[c.id] = true, []inventory.State{inventory.Canceled}
