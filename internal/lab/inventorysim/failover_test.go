@@ -47,13 +47,17 @@ func TestACancelIsAsSafeAsItsOrder(t *testing.T) {
 	}
 }
 
-// A feedDriver notes what the feed would show of the writes that it sees succeed.
+// A feedDriver notes what the feed would show of the writes that it sees succeed. It refuses every write that waits, if told to.
 type feedDriver struct {
 	driver
 	changes map[inventory.CartID][]inventory.State
+	refuses bool
 }
 
 func (d feedDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	if d.refuses && cmd.WaitRemote {
+		return kv.Result{Code: kv.Lagging}
+	}
 	result := d.driver.Exec(table, cmd)
 	for _, op := range cmd.Ops {
 		if result.Code == kv.OK && op.Kind == kv.Put && inventory.DescribesCart(op.Key) {
@@ -83,21 +87,21 @@ func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
 			}
 		}
 		shard.failOver(st.now)
-		shard.addStandby()
 		got := map[inventory.CartID][]inventory.State{}
-		reopen := func(d inventory.Driver) error {
-			return st.inv.Reopen(feedDriver{d.(driver), got}, east, uint64(shard.role.LossEpoch), func(inventory.Driver, uint64) ([]inventory.DroppedWrite, error) {
+		reopen := func(d inventory.Driver, refuses bool) error {
+			return st.inv.Reopen(feedDriver{d.(driver), got, refuses}, east, uint64(shard.role.LossEpoch), func(inventory.Driver, uint64) ([]inventory.DroppedWrite, error) {
 				return shard.firstRetiredSince(0).dropped, nil
 			})
 		}
-		// Two callers race, and neither can finish until the new standby answers.
+		// Two callers race, and neither can finish until there is a new standby.
 		st.driver().Each(2, func(d inventory.Driver, _ int) {
-			if err := reopen(d); inventory.CodeOf(err) != inventory.Unavailable {
+			if err := reopen(d, true); inventory.CodeOf(err) != inventory.Unavailable {
 				st.failf("a reopening without a standby gave %v", err)
 			}
 		})
 		st.task.Sleep(time.Hour)
-		st.requireCode("", reopen(st.driver()))
+		shard.addStandby()
+		st.requireCode("", reopen(st.driver(), false))
 		for id := range want {
 			st.require(fmt.Sprint(got[id]) == fmt.Sprint(want[id]), "the feed has %v for cart %v, and not %v", got[id], id, want[id])
 		}
