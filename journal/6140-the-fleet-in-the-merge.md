@@ -59,6 +59,19 @@ The first covers a range that cannot tell, and the second a restore after the fa
 The node first asks the directory how often the name has been dropped, and which restore is under way. The drop names both, and is refused if either has changed.
 A drop is by name, so it also covers an earlier table of that name which a restored directory never knew. That is kept: the operator asked for the name's keys to be lost, and a list of exact incarnations would grow for ever.
 
+## Shared tables that a directory forgets
+
+A shared table used to serve as soon as one cell had its record. If that cell and the directory then lost it, its rows stayed in the group under no name, and its number could go to another table.
+
+| Option | |
+| --- | --- |
+| A salvage lists the rows of a group that belong to no table | It reads the whole group, and nothing would say when to run it. |
+| Streams wait until they know the table, as they do for spans | Every range of the home would need a new role for each new table. |
+| **Two cells store the record before any alias means it** | The rule that fences and adoptions follow. A creation is two changes of the map, and sends 639 bytes to a cell, where one change was held to 500. |
+
+A number is now a hash of the name and a count of its draws, so the record alone tells every number that the name has had, and none is given out again.
+Counting up would do that too, but a directory that had forgotten a table would then be sure to repeat its number.
+
 ## What remains
 
 - **Inventories are closed.** A cancel is not as safe as its order, and a replay repeats orders in the feed. No random search of recoveries sells carts yet.
@@ -66,5 +79,5 @@ A drop is by name, so it also covers an earlier table of that name which a resto
   - If a failover accepts a gap in a stream of data, the shards and stock that go to the same cell are not held to their stated watermark either.
   - `shardwrites.go` is nearly covered by marks. It still sees about one second more.
 - **The standing order is closed** until a failover notices a restored standby of jobs without guessing. The warning about homes that stay closed has no test.
-- **Shared tables are closed.** The rows of a table that a restored directory has forgotten are in no salvage. One new table in 524,287 gets the number of a forgotten one, or of one whose name has been used again.
+- If an operator vouches for both cells that have stored a shared table, a restored directory can still forget it. Its rows then stay in the group, and return under its name.
 - A backfill that has paused is given up early if its span has a working standby, although a candidate no longer holds its home up.

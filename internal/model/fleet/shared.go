@@ -15,9 +15,15 @@ type SharedTable struct {
 	Name  string `json:"name"`
 	Group string `json:"group"`
 
-	// Number stands for the table in its aliases. Nothing is stored under it.
+	// Number stands for the table in its aliases. Nothing is stored under it. Draws counts the numbers that the name has
+	// had or passed over. They follow from the name, and none is given out again, since a client may still have it.
 	Number   uint32   `json:"number"`
+	Draws    uint32   `json:"draws,omitempty"`
 	Revision Revision `json:"revision"`
+
+	// Unwitnessed says that two cells have yet to store the record. Until then the table has its name, but no alias means
+	// it. So no group has rows of a table that a restored directory could fail to learn of.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 
 	// The record of a table that is Dropped stays, to outrank the older ones. Drops counts those of its name.
 	Dropped bool   `json:"dropped,omitempty"`
@@ -98,7 +104,7 @@ func (m *Map) Aliases(cell string) *Aliases {
 	a := &Aliases{cell: cell, tables: make(map[uint32]Resolved, len(m.SharedTables))}
 	for _, t := range m.SharedTables {
 		_, ambiguous := a.tables[t.Number]
-		if _, taken := m.Table(t.Name); ambiguous || taken || t.Dropped {
+		if _, taken := m.Table(t.Name); ambiguous || taken || t.Dropped || t.Unwitnessed {
 			t.Group = ""
 		}
 		group, _ := m.Table(t.Group)

@@ -23,6 +23,7 @@ func (d *draft) plan() {
 	d.outrankPredecessor()
 	d.pinShards()
 	d.finishDrops()
+	d.openSharedTables()
 	d.eachIdle(d.removeUnwantedStandby)
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)

@@ -21,20 +21,26 @@ const (
 
 	// maxSharedTables keeps their records, which every node has, within about 1.5 MB.
 	maxSharedTables = 10_000
+
+	// maxUsedNumbers leaves half of the numbers free, so that a draw soon finds one.
+	maxUsedNumbers = int(fleet.SharedNumberLimit / 2)
 )
 
-// provideTableEverywhere serves MethodCreateTable. A shared table is ready once every live cell has stored it, and one
-// cell at least. A new leader cannot yet tell which cells are live, and so waits for all.
+// provideTableEverywhere serves MethodCreateTable. A shared table is ready once every live cell has stored that it is open,
+// and one cell at least. A new leader cannot yet tell which cells are live, and so waits for all.
 func (d *Directory) provideTableEverywhere(t *actor.Task, spec adminapi.TableSpec) (adminapi.Progress, error) {
 	progress, err := decide(t, d, (*draft).provideTable, spec)
 	if _, shared := d.Map().SharedTable(spec.Name); err != nil || !shared || !progress.Done() {
 		return progress, err
 	}
+	if !t.Until(fleet.RenewEvery, func() bool { return !d.Map().SharedRecord(spec.Name).Unwitnessed }) {
+		return adminapi.Progress{WaitsFor: "two cells must store table " + spec.Name + ", unless all but one have been failed over"}, nil
+	}
 	storedSomewhere := false
 	for _, c := range d.Map().Cells {
 		hasStored := func() bool {
-			_, has := d.history.Find(d.view.cells[c.Name].digest).SharedTable(spec.Name)
-			return has
+			table, has := d.history.Find(d.view.cells[c.Name].digest).SharedTable(spec.Name)
+			return has && !table.Unwitnessed
 		}
 		if d.look(t).silence(c.Name) < liveFor && !t.Until(fleet.RenewEvery, hasStored) {
 			return adminapi.Progress{WaitsFor: c.Name + " has yet to store table " + spec.Name}, nil
@@ -57,10 +63,7 @@ func (d *draft) shares(spec adminapi.TableSpec) (bool, error) {
 		return false, errTableExists(spec.Name)
 	case isShared || hasOwn || !isOrdinary(spec.Name):
 		return isShared, nil
-	case !d.unfinished && spec.Spans == adminapi.SpansShared:
-		// A forgotten table's number is given out again, and its rows are in no salvage. See journal/6100.
-		return false, adminapi.ErrUnfinished("a shared table")
-	case !d.unfinished || spec.Spans != "":
+	case spec.Spans != "":
 		return spec.Spans == adminapi.SpansShared, nil
 	}
 	own := slices.DeleteFunc(slices.Clone(d.Map.Tables), func(t fleet.Table) bool { return !isOrdinary(t.Name) })
@@ -89,6 +92,10 @@ func (d *draft) createSharedTable(table fleet.Table) error {
 	case len(d.Map.SharedTables) >= maxSharedTables && !d.Map.SharedRecord(table.Name).Dropped:
 		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "a fleet has at most %d names of shared tables, including dropped ones", maxSharedTables)
 	}
+	used := d.usedNumbers()
+	if len(used) >= maxUsedNumbers {
+		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the fleet has used up its numbers for shared tables").Advise("Add --spans own.")
+	}
 	group := table
 	policy := fmt.Sprint(table.Replicas, table.Regions, table.NoStandby, int64(table.LagLimit))
 	if table.Feed.On() {
@@ -102,19 +109,52 @@ func (d *draft) createSharedTable(table fleet.Table) error {
 		return err
 	}
 	record := d.Map.SharedRecord(table.Name)
-	record.Group, record.Dropped = group.Name, false
-	d.putSharedTable(d.renumbered(record), "created")
+	record.Group, record.Dropped, record.Unwitnessed = group.Name, false, true
+	d.putSharedTable(renumbered(record, used), "created")
 	return nil
 }
 
-// renumbered gives a table a number that no record has. It starts from a hash, so that a directory which has forgotten
-// the table gives it the same again. The hash covers the name's drops, because a client may still have a dropped table's.
-func (d *draft) renumbered(table fleet.SharedTable) fleet.SharedTable {
+// drawnNumber returns one of a name's numbers, counting from 1. It is a hash, so that the table of a directory that has
+// forgotten another is unlikely to get the other's.
+func drawnNumber(name string, draw uint32) uint32 {
 	const numbers = uint64(fleet.SharedNumberLimit - fleet.FirstSharedNumber)
-	for n := xxhash.Sum64String(fmt.Sprint(table.Name, "/", table.Drops)); ; n++ {
-		table.Number = fleet.FirstSharedNumber + uint32(n%numbers)
-		if !slices.ContainsFunc(d.Map.SharedTables, func(other fleet.SharedTable) bool { return other.Number == table.Number }) {
-			return table
+	hash := xxhash.NewWithSeed(uint64(draw))
+	hash.WriteString(name)
+	return fleet.FirstSharedNumber + uint32(hash.Sum64()%numbers)
+}
+
+// usedNumbers returns every number that a shared table has had.
+func (d *draft) usedNumbers() map[uint32]bool {
+	used := make(map[uint32]bool, len(d.Map.SharedTables))
+	for _, table := range d.Map.SharedTables {
+		used[table.Number] = true
+		for draw := range table.Draws {
+			used[drawnNumber(table.Name, draw+1)] = true
+		}
+	}
+	return used
+}
+
+// renumbered gives a table a number that none has had.
+func renumbered(table fleet.SharedTable, used map[uint32]bool) fleet.SharedTable {
+	for taken := true; taken; taken = used[table.Number] {
+		table.Draws++
+		table.Number = drawnNumber(table.Name, table.Draws)
+	}
+	return table
+}
+
+// openSharedTables lets each new shared table serve once two cells have stored it, or all that have not been failed over.
+func (d *draft) openSharedTables() {
+	for _, table := range d.Map.SharedTables {
+		if !table.Unwitnessed {
+			continue
+		}
+		awaited := slices.DeleteFunc(d.witnesses(), func(name string) bool { c, _ := d.Map.Cell(name); return c.Duty == fleet.Failed })
+		stored := slices.DeleteFunc(d.onlyLive(d.witnesses()), func(name string) bool { return d.known[name].SharedRecord(table.Name) != table })
+		if d.warm() && len(stored) >= max(1, min(2, len(awaited))) {
+			table.Unwitnessed = false
+			d.putSharedTable(table, "is open")
 		}
 	}
 }
@@ -134,7 +174,7 @@ func (d *draft) renumberSharedTables() {
 	}
 	for _, table := range d.Map.SharedTables {
 		if uses[table.Number] > 1 {
-			d.putSharedTable(d.renumbered(table), "has a new number")
+			d.putSharedTable(renumbered(table, d.usedNumbers()), "has a new number")
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (w *world) mustCreate(spec adminapi.TableSpec) {
 	}
 }
 
-func TestASharedTableIsOneSmallChangeThatEveryLiveCellHasStored(t *testing.T) {
+func TestASharedTableIsTwoSmallChangesThatEveryLiveCellHasStored(t *testing.T) {
 	w := settledWorld(t, 1)
 	for i := range ownTablesUnasked + 50 {
 		w.mustCreate(adminapi.TableSpec{Name: fmt.Sprint("table-", i)})
@@ -45,7 +45,8 @@ func TestASharedTableIsOneSmallChangeThatEveryLiveCellHasStored(t *testing.T) {
 		}
 	}
 	stored, sent := (w.rows.Written-written)/tables, w.traffic["east-1"]/tables
-	if stored > 1500 || sent > 500 || !reflect.DeepEqual(spans, w.stored.Spans) {
+	const changes = 2 // One creates the table, and one opens it.
+	if stored > 1500 || sent > changes*500 || !reflect.DeepEqual(spans, w.stored.Spans) {
 		t.Errorf("each table stored %d bytes, and sent %d to a cell, or a span has changed", stored, sent)
 	}
 }
@@ -107,5 +108,40 @@ func TestASharedTableDoesNotGetItsDroppedNamesakesNumber(t *testing.T) {
 	}
 	if len(numbers) != incarnations {
 		t.Errorf("%d tables had the numbers %v", incarnations, numbers)
+	}
+}
+
+func TestASharedTableServesOnlyOnceTwoCellsHaveStoredIt(t *testing.T) {
+	w := settledWorld(t, 1)
+	w.mustCreate(adminapi.TableSpec{Name: "before", Spans: adminapi.SpansShared})
+	w.mustSettle(time.Minute)
+	alone, second := w.cell("east-1"), w.cell("west-1")
+	second.down, w.cell("north-1").down = true, true
+	w.run(2 * liveFor)
+	serves := func() bool {
+		table := alone.known.SharedRecord("orders")
+		s := (ledger{Map: alone.known}).spans(func(s fleet.Span) bool { return s.Table == table.Group && s.Home.Cell == alone.name })[0]
+		_, _, found := alone.known.Aliases(alone.name).Resolve(table.Alias(s.Home.Table), s.Last)
+		return found
+	}
+	progress, err := perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: "orders", Replicas: 3, Spans: adminapi.SpansShared})
+	if w.run(2 * liveFor); err != nil || progress.Done() || serves() {
+		t.Fatalf("one cell has the table, which serves: %v; the answer was %+v, %v", serves(), progress, err)
+	}
+	second.down = false
+	if w.run(2 * liveFor); !serves() {
+		t.Error("two cells have the table, and it does not serve")
+	}
+}
+
+func TestNoNumberOfAnEarlierTableIsGivenToAnotherName(t *testing.T) {
+	first := renumbered(fleet.SharedTable{Name: "orders"}, nil)
+	d := draft{ledger: ledger{Map: &fleet.Map{SharedTables: []fleet.SharedTable{renumbered(first, nil)}}}}
+	var rival string
+	for i := 0; rival == "" || drawnNumber(rival, 1) != first.Number; i++ {
+		rival = fmt.Sprint("table-", i)
+	}
+	if got := renumbered(fleet.SharedTable{Name: rival}, d.usedNumbers()); got.Number == first.Number {
+		t.Errorf("%+v has the number of the first table that was called orders", got)
 	}
 }

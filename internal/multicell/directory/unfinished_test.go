@@ -2,7 +2,6 @@ package directory
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -32,7 +31,6 @@ func TestUnfinishedFeaturesAreRefused(t *testing.T) {
 		request any
 	}{
 		{MethodPolicy, PolicyRequest{By: "operator"}},
-		{MethodCreateTable, adminapi.TableSpec{Name: "new", Replicas: 3, Spans: adminapi.SpansShared}},
 	} {
 		if _, err := perform[struct{}](w, c.method, c.request); codeOf(err) != adminapi.CodeUnfinished {
 			t.Errorf("%s %+v: %v", c.method, c.request, err)
@@ -40,15 +38,5 @@ func TestUnfinishedFeaturesAreRefused(t *testing.T) {
 	}
 	if w.stored.Digest() != before || w.current.record.Value.Order != nil {
 		t.Error("a refusal has changed the ledger")
-	}
-}
-
-func TestNoTableIsSharedUnaskedWhileThatIsUnfinished(t *testing.T) {
-	w := gatedWorld(t)
-	for i := range ownTablesUnasked + 1 {
-		w.mustAsk(MethodCreateTable, adminapi.TableSpec{Name: fmt.Sprint("table-", i), Replicas: 3, NoStandby: true})
-	}
-	if len(w.stored.SharedTables) > 0 {
-		t.Errorf("these are shared: %+v", w.stored.SharedTables)
 	}
 }
