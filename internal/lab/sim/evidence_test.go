@@ -23,6 +23,7 @@ func (l *orderLog) answerTo(to fleet.Copy, cmd kv.Command) kv.Result {
 }
 
 func TestStoryARepeatWhoseAnswerIsGoneStillWaitsForTheStandby(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	settings := plainFleet()
 	settings.cells, settings.retryWindow = 2, 6*time.Second
 	tellOfOrders(t, settings, func(l *orderLog, home, standby *site) {
@@ -53,6 +54,7 @@ func TestStoryARepeatWhoseAnswerIsGoneStillWaitsForTheStandby(t *testing.T) {
 }
 
 func TestStoryARepeatThatWaitsForAStandbyIsNotConfirmedWithoutOne(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		home.each((*machine).cutPower)
@@ -73,6 +75,7 @@ func TestStoryARepeatThatWaitsForAStandbyIsNotConfirmedWithoutOne(t *testing.T) 
 
 // The old home and the standby never hear that the move has ended.
 func TestStoryAStandbyTakesNoFreshnessFromAFrozenHome(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
 		l.victim = home
 		l.drain(home)
@@ -105,6 +108,7 @@ func TestStoryAStandbyTakesNoFreshnessFromAFrozenHome(t *testing.T) {
 
 // The home and its old standby never hear that another has taken that one's place.
 func TestStoryAnAcknowledgmentStatesTheLagOfAStandbyThatItsHomeHasNotHeardOf(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		l.placeAndWait("early")
@@ -126,6 +130,7 @@ func TestStoryAnAcknowledgmentStatesTheLagOfAStandbyThatItsHomeHasNotHeardOf(t *
 }
 
 func TestStoryAWriteDoesNotWaitForACopyThatCannotReachItsHome(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		l.placeAndWait("early")

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +17,6 @@ import (
 const (
 	quickFleetSeeds  = 12
 	enoughFleetSeeds = 100 // For everything in a Tally to happen.
-	fleetTellings    = 1
 )
 
 func TestFleetSeeds(t *testing.T) {
@@ -47,10 +48,25 @@ type scene struct {
 	home, standby, third *site
 }
 
+// toldOnAllSettings holds the names of the tests that have called tellOnAllStreamSettings.
+var toldOnAllSettings sync.Map
+
+// tellOnAllStreamSettings has a story, and its subtests, told with and without both watches and workers. See newWorld.
+func tellOnAllStreamSettings(t *testing.T) { toldOnAllSettings.Store(t.Name(), true) }
+
+// fleetTellings returns how many seeds a fleet's story is told with.
+func fleetTellings(t *testing.T) uint64 {
+	story, _, _ := strings.Cut(t.Name(), "/")
+	if _, all := toldOnAllSettings.Load(story); all {
+		return 4
+	}
+	return 1
+}
+
 func tellOfFleet(t *testing.T, settings fleetSettings, story func(*scene)) {
 	leaveToFullRun(t)
 	t.Parallel()
-	tellSeedsOfFleet(t, *firstSeed, seedsToRun(fleetTellings), settings, story)
+	tellSeedsOfFleet(t, *firstSeed, seedsToRun(fleetTellings(t)), settings, story)
 }
 
 func tellSeedsOfFleet(t *testing.T, first, count uint64, settings fleetSettings, story func(*scene)) {

@@ -34,7 +34,7 @@ func fleetWithJobs() fleetSettings {
 func tellOfFleetJobsWith(t *testing.T, settings fleetSettings, story func(*scene, *jobcheck.Order)) {
 	leaveToFullRun(t)
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+seedsToRun(fleetTellings); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedsToRun(fleetTellings(t)); seed++ {
 		if outcome := playFleetJobs(newWorld(seed, openTrace(t)), settings, story); outcome.Failure != nil {
 			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
 		}

@@ -419,7 +419,7 @@ func tellOfFleetGoingBack(t *testing.T, cells, nodes int, story func(l *orderLog
 func tellOfOrders(t *testing.T, settings fleetSettings, story func(l *orderLog, home, standby *site)) {
 	leaveToFullRun(t)
 	t.Parallel()
-	first, count := *firstSeed, seedsToRun(fleetTellings)
+	first, count := *firstSeed, seedsToRun(fleetTellings(t))
 	for seed := first; seed < first+count; seed++ {
 		outcome := playFleet(newWorld(seed, openTrace(t)), settings, func(g *globe) {
 			l := newOrderLog(g, nil)

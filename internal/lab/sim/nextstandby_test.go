@@ -40,6 +40,7 @@ func (sc *scene) mustConfirmWritesFor(d time.Duration) {
 }
 
 func TestStoryAWriteDoesNotWaitForANextStandbyThatIsBehind(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.backfillNextStandby()
 		sc.mustConfirmWritesFor(2 * time.Second)
@@ -50,6 +51,7 @@ func TestStoryAWriteDoesNotWaitForANextStandbyThatIsBehind(t *testing.T) {
 }
 
 func TestStoryARangeRenewsItsOwnLeaseWithoutItsNextStandby(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleet(t, largeCells(3), func(sc *scene) {
 		sc.backfillNextStandby()
 		victims, _ := sc.spareWatchedRange()
@@ -62,6 +64,7 @@ func TestStoryARangeRenewsItsOwnLeaseWithoutItsNextStandby(t *testing.T) {
 }
 
 func TestStoryANomineeThatFallsBehindHoldsUpNoWriteAndReplacesTheStandbyLater(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.drain(sc.standby)
 		sc.expectNomination()
@@ -95,6 +98,7 @@ func TestStoryAHomeServesThoughTheDirectoryAndItsNomineeGoTogether(t *testing.T)
 // The loss is first found in another span of the nominee's stream, which breaks it.
 // See journal/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
 func TestStoryANomineeKeepsTheWritesThatOnlyItHasWhenItsHomeGoesBack(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		l.placeAndWait("kept")

@@ -13,6 +13,7 @@ import (
 
 // See journal/5303-an-expired-key-returned-at-a-restored-standby.md.
 func TestStoryARestoredStandbyDoesNotShowAKeyThatItHadShownExpired(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = standby
 		read := func(name string) kv.Result {
@@ -42,6 +43,7 @@ func TestStoryARestoredStandbyDoesNotShowAKeyThatItHadShownExpired(t *testing.T)
 
 // See journal/5506-a-new-standby-showed-an-expired-key.md.
 func TestStoryANewStandbyDoesNotShowAKeyThatTheOldOneHadShownExpired(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = standby
 		l.placeAndWait("early")

@@ -19,6 +19,7 @@ import (
 // In these, a span has changed its home, and the new home goes back to before that.
 
 func TestStoryAnOldHomeListsTheDeleteThatItsRestoredSuccessorLacks(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	for name, restored := range map[string]bool{"it has been sent nothing since": false, "it is restored to when it was the home": true} {
 		t.Run(name, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
@@ -50,6 +51,7 @@ func TestStoryAnOldHomeListsTheDeleteThatItsRestoredSuccessorLacks(t *testing.T)
 
 // The job's standby takes over from a restored home, and is restored itself before it has a standby or a mark.
 func TestStoryAJobIsKeptOrNamedWhenItsRescuerIsRestoredToo(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		restoreHome, restoreRescuer := sc.home.prepareRestore(), sc.standby.prepareRestore()
@@ -70,6 +72,7 @@ func TestStoryAJobIsKeptOrNamedWhenItsRescuerIsRestoredToo(t *testing.T) {
 }
 
 func TestStoryAHomeWithNoStandbyThatGoesBackToBeforeItsMoveStaysClosed(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfGoingBack(t, 3, func(l *orderLog, _, _ *site) {
 		l.holdMarksBack()
 		first := l.createTableWithNoStandby()
@@ -92,6 +95,7 @@ func TestStoryAHomeWithNoStandbyThatGoesBackToBeforeItsMoveStaysClosed(t *testin
 
 // The promoted home has a standby again, but that has gone back too, so their comparison shows no loss.
 func TestStoryAnOldHomeListsTheWriteThatItsRestoredSuccessorLacks(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = standby
 		restoreSuccessor := standby.prepareRestore()
@@ -111,6 +115,7 @@ func TestStoryAnOldHomeListsTheWriteThatItsRestoredSuccessorLacks(t *testing.T) 
 // The new standby's copy is younger than its cell's disks, so it starts again empty, and knows of no loss.
 // See journal/5743-jobs-moved-to-an-empty-standby.md.
 func TestStoryJobsDoNotMoveToAStandbyThatHasGoneBackToBeforeItsBackfill(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	settings := plainFleet()
 	settings.cells, settings.cell.nodes, settings.cell.batch = 2, 5, 2
 	tellOfFleetJobsWith(t, settings, func(sc *scene, kept *jobcheck.Order) {
@@ -136,6 +141,7 @@ func TestStoryJobsDoNotMoveToAStandbyThatHasGoneBackToBeforeItsBackfill(t *testi
 // The home has stored that it is behind, and its standby then goes back further, which it cannot know.
 // See journal/5746-jobs-moved-to-an-older-standby.md.
 func TestStoryJobsDoNotMoveToAStandbyThatHasGoneFurtherBack(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleetJobs(t, func(sc *scene, kept *jobcheck.Order) {
 		kept.Spec.Count = 0
 		restoreStandby := sc.standby.prepareRestore()
@@ -161,6 +167,7 @@ func TestStoryJobsDoNotMoveToAStandbyThatHasGoneFurtherBack(t *testing.T) {
 // A new cell splits the spans of jobs. Each half inherits the date of the last change to either, and so a standby that is
 // backfilled afterward must not seem older for having only its own half.
 func TestStoryJobsMoveToAStandbyThatWasBackfilledAfterASplit(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	settings := twoCellsWithJobs()
 	settings.newcomers = 1
 	tellOfFleetJobsWith(t, settings, func(sc *scene, _ *jobcheck.Order) {

@@ -85,6 +85,7 @@ func (sc *scene) lagOf(span fleet.Span) (lag time.Duration) {
 }
 
 func TestStoryStreamsShareASaturatedLinkAndThenDrain(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleet(t, withManyRanges(), func(sc *scene) {
 		const multiple, lasts = 2, 20 * time.Second
 		sc.shoppers.running = false

@@ -118,6 +118,7 @@ func withTiedLimit() fleetSettings {
 }
 
 func TestStoryEntriesOfOneInstantAreBoundedAcrossRanges(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	for name, meanwhile := range map[string]func(*scene){
 		"with one receiver":                    func(*scene) {},
 		"with a new receiver before a segment": func(sc *scene) { sc.receiver().cutPower() },
@@ -142,6 +143,7 @@ func TestStoryEntriesOfOneInstantAreBoundedAcrossRanges(t *testing.T) {
 
 // The home is gone, so the spilled rows are the only source for the rest of a segment that has been partly applied.
 func TestStoryAFailoverFinishesASegmentOfSpilledEntries(t *testing.T) {
+	tellOnAllStreamSettings(t)
 	tellOfFleet(t, withTiedLimit(), func(sc *scene) {
 		span := sc.span()
 		sc.withholdLastTiedEntry()
