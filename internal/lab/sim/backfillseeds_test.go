@@ -164,7 +164,7 @@ func TestStoryABackfillGoesOnFromWhereItWasInterrupted(t *testing.T) {
 // reportOf asks a follower's receiver about it. The report is zero if there is none yet.
 func (sc *scene) reportOf(f fleet.Follower) (member fleet.MemberReport) {
 	sc.runActor(sc.site(f.Cell), func(t *actor.Task) {
-		report, _ := stream.Report(t, f.Cell, f.Stream, 0, nil)
+		report, _ := stream.Report(t, f.Cell, f.Stream, 0, stream.Clocks{})
 		if i := slices.IndexFunc(report.Members, func(m fleet.MemberReport) bool { return m.Copy == f.Table }); i >= 0 {
 			member = report.Members[i]
 		}

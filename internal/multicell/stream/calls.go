@@ -68,7 +68,7 @@ type request struct {
 
 	Serial uint64 `json:"serial,omitempty"` // The receiver first waits for this map.
 
-	Clocks fleet.Readings `json:"clocks,omitempty"`
+	Clocks Clocks `json:"clocks,omitzero"`
 
 	Copy     keyspace.TableID  `json:"copy,omitempty"`
 	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
@@ -83,13 +83,13 @@ type request struct {
 }
 
 // Report asks a stream's receiver how far it has come. It will leave marks on the clocks that have been read.
-func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, clocks fleet.Readings) (fleet.StreamReport, error) {
+func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, clocks Clocks) (fleet.StreamReport, error) {
 	return actor.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Clocks: clocks}, time.Second)
 }
 
 func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	if p := d.post(req.Stream); p != nil {
-		p.witnesses.hear(req.Clocks, t.Now())
+		p.witnesses.hear(req.Clocks.Latest, t.Now())
 		p.witnesses.freezes = t.Freezes()
 	}
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
@@ -99,6 +99,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 		if err := r.record.Confirm(t); err != nil {
 			return fleet.StreamReport{}, err
 		}
+		r.recallThrough(t, req.Clocks.Near)
 		done := r.applied
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
 		report.Lag, report.Marks = r.lag(t), done.Marks
@@ -115,7 +116,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 			reported := fleet.MemberReport{
 				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: share, TimeLeft: left, Lost: p.Lost,
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
-				CountedIn: m.countedIn(),
+				CountedIn: m.countedIn(), Verification: r.verification(p),
 			}
 			if m != nil {
 				reported.Audited = m.audited
@@ -212,7 +213,10 @@ func (d *ReceiverSet) verify(t *actor.Task, req request) (struct{}, error) {
 			m.unwatchForCall(t.Now())
 		}
 		complete := func() bool { return m.comparedSince(began) && m.hasAllOf(req.Frozen) }
-		if m == nil || !r.audit(t, m.applied) || !t.Until(actor.Timeout, complete) {
+		if m == nil {
+			return none, errBusy
+		}
+		if audited, _ := r.audit(t, m.applied); !audited || !t.Until(actor.Timeout, complete) {
 			return none, errBusy
 		}
 		if r.broken || m.Lost {

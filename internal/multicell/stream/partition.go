@@ -98,7 +98,7 @@ func (r *receiver) partitionsFor(m *member, now time.Duration) int {
 	if rate < divideFromRate && len(m.partitions) == 0 {
 		rate = 0
 	}
-	if r.mustUnite(m, now) || !m.Standby || !m.applied.ready(r.applied.Watermark) || r.linkIsSlow(now) {
+	if r.mustUnite(m, now) || !m.Standby || !m.applied.ready(r.applied.Watermark) || !r.verified(m.applied) || r.linkIsSlow(now) {
 		return 0
 	}
 	return min(max(m.ranges()/r.receiverSet.config.PartitionRanges, rate/partitionRate), r.receiverSet.nodes(now), maxPartitions)
@@ -296,7 +296,7 @@ func (r *receiver) preparePartitions(t *actor.Task, next *head) error {
 func (r *receiver) applyPartitions(t *actor.Task, stored *head) error {
 	for _, m := range r.members {
 		err := tryEach(t, m.partitions, func(t *actor.Task, p *partition) error {
-			commit := &commitment{Serial: stored.Serial, Watermark: stored.Watermark, Complete: stored.Complete}
+			commit := &commitment{Serial: stored.Serial, Watermark: stored.Watermark, Complete: stored.Complete, SealedIn: m.SealedIn}
 			news, err := r.call(t, p, workerRequest{Commit: commit}, workerTimeout)
 			if err != nil {
 				return err

@@ -86,9 +86,10 @@ type preparation struct {
 }
 
 type commitment struct {
-	Serial    uint64       `json:"serial"`
-	Watermark kv.Timestamp `json:"watermark"`
-	Complete  kv.Timestamp `json:"complete"`
+	Serial    uint64         `json:"serial"`
+	Watermark kv.Timestamp   `json:"watermark"`
+	Complete  kv.Timestamp   `json:"complete"`
+	SealedIn  fleet.Revision `json:"sealed_in,omitempty"` // The member's.
 }
 
 // workerNews answer every workerRequest.
@@ -255,7 +256,7 @@ func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
 		return adminapi.Errorf(adminapi.Refused, "copy_given_up", "the fleet's map no longer has the partition's copy")
 	}
 	w.noteSegment(w.prepared, w.preparedAt, t.Now())
-	w.prepared = nil
+	w.prepared, w.member.SealedIn = nil, c.SealedIn
 	w.settle(head{Watermark: c.Watermark, Members: []progress{w.member.progress}}, t.Now())
 	w.lastReceipts = w.receipts.takeChanges()
 	news.Receipts = w.lastReceipts

@@ -100,7 +100,7 @@ func (f *feed) quiet() bool {
 
 // watchIfQuiet is called once a feed has taken an answer.
 func (r *receiver) watchIfQuiet(m *member, f *feed) {
-	settled := f.watch == nil && len(f.inFlight) == 0 && f.comparing == 0 && !f.shared && f.closed >= max(1, f.last)
+	settled := f.watch == nil && f.claim.made && len(f.inFlight) == 0 && f.comparing == 0 && !f.shared && f.closed >= max(1, f.last)
 	if !settled || m.Backfilling != nil && !f.acknowledged || !f.quiet() || !m.watchable {
 		return
 	}

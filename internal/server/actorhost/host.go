@@ -113,7 +113,6 @@ type Jobs struct {
 // A Host is not safe for concurrent use. Call Run after any other method.
 type Host struct {
 	leaderTasks
-	started time.Duration // When it first asked for a node sync.
 
 	nodeAgent *nodeagent.Agent // Nil if the node runs no tasks.
 	permits   *fence.Keeper
@@ -128,6 +127,7 @@ type Host struct {
 	waiting []func() // For the next node sync to begin and end.
 
 	coldRanges []keyspace.Bounds // For the next node sync.
+	stamp      fleet.Stamp       // Of the last node sync.
 	waits      []fleet.Wait      // From the last.
 }
 

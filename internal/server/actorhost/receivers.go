@@ -22,7 +22,6 @@ type Receivers struct {
 	methods   actor.Methods
 	fleet     *fleet.Map // The last that was given to Follow, or else the saved one.
 	askForMap func()
-	started   time.Duration // When they first ran.
 }
 
 // NewReceivers returns Receivers that lead nothing. On a goroutine of their own, they need their own config.World and
@@ -33,7 +32,6 @@ func NewReceivers(config Config, askForMap func()) *Receivers {
 		r.set.Review()
 		r.shards.Review()
 	})
-	r.root.Go(func(t *actor.Task) { r.started = t.Now() })
 	r.set = stream.NewReceiverSet(r.root, stream.Config{
 		Cell: config.Cell, Interval: config.StreamInterval, Origin: config.Origin, Logger: config.Logger,
 		Rand:         config.Rand,
@@ -118,17 +116,16 @@ func (r *Receivers) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	if result.Clock < fresh.Through {
 		return kv.Failure(kv.NoQuorum, "the standby has lost writes that it had copied")
 	}
-	if r.mayHaveShownExpired(t, fresh, result.Items) { // A client would take NoQuorum for a failure of the whole range.
-		return kv.Failure(kv.Lagging, "the standby has restarted or been replaced since a key's ttl passed, and has yet to hear from the home whether it was renewed")
+	if mayHaveShownExpired(t, fresh, result.Items) { // A client would take NoQuorum for a failure of the whole range.
+		return kv.Failure(kv.Lagging, "the standby has been replaced since a key's ttl passed, and has yet to hear from the home whether it was renewed")
 	}
 	result.Clock, result.Lag = max(result.Clock, fresh.Watermark), fresh.Lag
 	return result
 }
 
-// mayHaveShownExpired reports whether a read of an earlier standby, or from before this process started, may have found one
-// of some items expired. No watermark covers that, and the range's own record of it goes back with its disks.
-// See journal/5303-an-expired-key-returned-at-a-restored-standby.md.
-func (r *Receivers) mayHaveShownExpired(t *actor.Task, fresh stream.Freshness, items []kv.Item) bool {
-	shown := max(min(fresh.ShownExpired, t.Wall()), t.Wall().Add(r.started-t.Now()))
+// mayHaveShownExpired reports whether a read of an earlier standby may have found one of some items expired. No watermark
+// covers that. See journal/5506-a-new-standby-showed-an-expired-key.md.
+func mayHaveShownExpired(t *actor.Task, fresh stream.Freshness, items []kv.Item) bool {
+	shown := min(fresh.ShownExpired, t.Wall())
 	return slices.ContainsFunc(items, func(item kv.Item) bool { return item.Expires != 0 && item.Expires <= shown })
 }

@@ -46,6 +46,8 @@ type Applied struct {
 	Through    kv.Timestamp `json:",omitempty"` // That shipment's time.
 	Incomplete bool         `json:",omitempty"` // See Span, and Apply.Seals.
 
+	Reopened bool `json:",omitempty"` // It is cold, or has been in this epoch.
+
 	Crowded bool `json:",omitempty"`
 }
 
@@ -124,6 +126,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 	}
 	answer.Number = span.Applied
 	answer.Through = span.Through
+	answer.Reopened = e.coldAt() != 0
 	return answer, nil
 }
 
