@@ -49,7 +49,7 @@ func TestStoryAStandbyThatIsDownDuringAFailoverServesOnlyWithAllThatWasStated(t 
 
 				req.Watch = true
 				f, err := l.operator.awaitFailover(req)
-				l.must(err == nil && slices.Contains(f.Opening, standby.name) == c.restored, "the failover says %+v: %v", f, err)
+				l.must(err == nil && slices.Contains(f.Opening, standby.name) == c.restored && slices.Equal(f.NeedAdoption, f.Opening), "the failover says %+v: %v", f, err)
 				if c.restored {
 					l.mustStayClosed(promoted)
 					l.mustWaitFor(promoted, fleet.CodeWentBack, "`cellstone cell adopt "+standby.name+"`")

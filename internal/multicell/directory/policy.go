@@ -45,7 +45,8 @@ func (d *Directory) newEnforcer() *failoverpolicy.Enforcer {
 
 // logRemainingWaits says of an ordered failover what the reply to a command would.
 func (d *Directory) logRemainingWaits(t *actor.Task, cellName string) {
-	reply := adminapi.Failover{Cell: cellName, Opening: d.awaitNewHomes(t, d.Map().FailoversToReport(cellName))}
+	reply := adminapi.Failover{Cell: cellName}
+	reply.Opening, _ = d.awaitNewHomes(t, d.Map().FailoversToReport(cellName))
 	if d.draft(t).describeRemainingWaits(&reply); len(reply.Opening)+len(reply.WentBack) > 0 {
 		d.cfg.Logger.Warn("a standing order has failed a cell over, and some homes are still closed; `cellstone status` says what opens them",
 			"cell", cellName, "opening", list(reply.Opening), "went_back", list(reply.WentBack))

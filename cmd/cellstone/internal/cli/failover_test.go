@@ -58,14 +58,22 @@ func TestAFailoverExitsZeroOnlyOnceItsSpansServe(t *testing.T) {
 	}
 }
 
-func TestARetirementDoesNotWaitForTheAdoptionThatMustFollowIt(t *testing.T) {
-	awaitsAdoption := func(adminapi.FailoverRequest) (adminapi.Failover, error) {
-		reply := promoted("west-1")
-		reply.Repeat, reply.Retired, reply.WentBack = true, true, []string{"west-1"}
-		return reply, nil
-	}
-	if exit, output := runFailover(t, awaitsAdoption, "--stopped"); exit != exitDone || !strings.Contains(output, `"went_back":["west-1"]`) {
-		t.Errorf("exit %d\n%s", exit, output)
+func TestAFailoverThatNeedsAnAdoptionSaysSoAtOnce(t *testing.T) {
+	for _, flags := range [][]string{nil, {"--stopped"}} {
+		var watches atomic.Int32
+		awaitsAdoption := func(req adminapi.FailoverRequest) (adminapi.Failover, error) {
+			if req.Watch {
+				watches.Add(1)
+			}
+			reply := promoted("west-1")
+			reply.Repeat, reply.Retired = req.Stopped, req.Stopped
+			reply.WentBack, reply.NeedAdoption = []string{"west-1"}, []string{"west-1"}
+			return reply, nil
+		}
+		exit, output := runFailover(t, awaitsAdoption, flags...)
+		if exit != exitUnknown || watches.Load() > 0 || !strings.Contains(output, "cellstone cell adopt west-1") || !strings.Contains(output, `"need_adoption":["west-1"]`) {
+			t.Errorf("with %v: exit %d after %d watches\n%s", flags, exit, watches.Load(), output)
+		}
 	}
 }
 
