@@ -81,8 +81,17 @@ func runRestore(seed uint64, trace io.Writer) Outcome {
 }
 
 // failOverAndWait fails a cell over, unless that is refused, and leaves some time for its standbys to be replaced.
+// It accepts an unknown loss only from standbys that have started cold.
 func (g *globe) failOverAndWait(s *site) {
-	g.operator.awaitFailover(adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true})
+	req := adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true}
+	if _, err := g.operator.awaitFailover(req); refusalCode(err) == adminapi.CodeUnknownLoss {
+		req.AcceptUnknown, req.DryRun = true, true
+		plan, err := ask[adminapi.Failover](g.directory, directory.MethodFailover, req)
+		otherwiseUnknown := func(st adminapi.StreamStatus) bool { return st.Loss == nil && (st.Damaged || !st.Unverified) }
+		if req.DryRun = false; err == nil && !slices.ContainsFunc(plan.Streams, otherwiseUnknown) {
+			g.operator.awaitFailover(req)
+		}
+	}
 	g.until(g.between(time.Second, 20*time.Second), func() bool {
 		return !slices.ContainsFunc(g.chronicle.Map.Spans, func(span fleet.Span) bool { return span.Standby == nil || span.Standby.Cell == s.name })
 	})

@@ -28,6 +28,14 @@ type Mark struct {
 // IsOf reports whether the mark is about a span's present home.
 func (m Mark) IsOf(s Span) bool { return m.Epoch == s.Epoch && m.Bounds.Overlaps(s.Bounds(s.Home)) }
 
+// OwnMarks returns the marks that a span's record itself amounts to. No range of an Overtaken home passes its one.
+func (s Span) OwnMarks() []Mark {
+	if s.Overtaken != s.Epoch {
+		return nil
+	}
+	return []Mark{{Bounds: s.Bounds(s.Home), Version: kv.MaxTimestamp, Epoch: s.Epoch, TrustEpoch: ^cell.TrustEpoch(0)}}
+}
+
 // Condense reduces the marks of all of a span's ranges to at most 2*exact+1. The latest stay as they are, because a restore
 // loses the latest writes. Neighbors among the others are merged, and take the lower version.
 func Condense(marks []Mark, exact int) (condensed []Mark) {

@@ -109,6 +109,9 @@ type Span struct {
 	// Lossless lists the latest adoptions of a shard's home that lost nothing, by the old standby's word or the directory's.
 	Lossless []Adoption `json:"lossless,omitempty"`
 
+	// Overtaken is an epoch in which an incoming copy had writes that the home had lost. The home stays closed until the next.
+	Overtaken Epoch `json:"overtaken,omitempty"`
+
 	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
 	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
 

@@ -131,8 +131,7 @@ func (d *draft) advance(s fleet.Span) {
 	case d.Notes[s.ID].To != "":
 		d.approach(s)
 	case d.detoured(s):
-		s.Incoming = nil
-		d.put(s, "backfill called off")
+		d.put(d.withoutIncoming(s), "backfill called off")
 	case s.Incoming != nil:
 		d.upgrade(s)
 	}

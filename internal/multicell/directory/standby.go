@@ -30,8 +30,7 @@ func (d *draft) pardon(s fleet.Span) {
 	stays := c.Duty == fleet.Active || s.Incoming == nil && slices.Equal(d.protectors(s), []string{c.Name}) && !d.outOfTouch(s) && d.knowsOfFailover(c.Name, c.Name)
 	if st := d.standing(s, *s.Standby); stays && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() {
 		d.amend(s, func(n *note) { n.Condemned = false })
-		s.Incoming = nil
-		d.put(s, "kept its standby")
+		d.put(d.withoutIncoming(s), "kept its standby")
 	}
 }
 
@@ -199,11 +198,7 @@ func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
-	if d.exposed(s) || d.standing(s, *s.Incoming).Backfilled == 1 { // It may have overtaken the standby.
-		s = d.keepIfAhead(s, s.Incoming)
-	}
-	s.Incoming = nil
-	d.put(s, "backfill given up")
+	d.put(d.withoutIncoming(s), "backfill given up")
 }
 
 // upgrade makes a backfilled copy the standby. The copies that replace a broken

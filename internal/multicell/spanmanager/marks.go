@@ -80,7 +80,7 @@ func (e *Manager) awaitsMarks(t *actor.Task) bool {
 // assignHome is assignAll for a span's home. It replaces the span's marks only if every range has passed them, and is open.
 func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary {
 	a, fetched := e.assignment(s, s.Home), e.marks.fetched
-	a.Marks, a.AwaitsMarks, a.AllMarks = e.marks.of(s), e.awaitsMarks(t), fetched
+	a.Marks, a.AwaitsMarks, a.AllMarks = append(e.marks.of(s), s.OwnMarks()...), e.awaitsMarks(t), fetched
 	a.Shipped, a.Promoted = d.promotion.shipped, max(a.Promoted, d.promotion.epoch)
 	sum := e.assignAll(t, a, &joinBarrier{span: s})
 	e.noteClosure(t, s, d, sum.closure)

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories a copy that loses its place has writes that its home has lost, and no mark shows that.
+// See journal/6031-a-copy-is-freed-only-on-proof.md.
+
+// overtakeStandby has the watched span's next standby alone copy the order "lost" and the delete of "spent". It returns that
+// copy's cell, and the function that restores the home to before those. The directory is down, and the standby is cut off.
+func (l *orderLog) overtakeStandby(home, standby *site) (next *site, goBack func()) {
+	l.victim = home
+	l.placeAndWait("early")
+	l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("50")})
+	l.wait(2 * time.Second)
+	goBack = home.prepareRestore()
+	l.routes.cut(l.routes.bothWays(home, standby))
+	l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+	l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming != nil }), "the span has no next standby")
+	next = l.site(l.watched().Incoming.Cell)
+	l.wait(100 * ms)
+	l.directory.each((*machine).cutPower)
+	l.wait(2 * time.Second)
+	l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Delete})
+	l.mustRun(l.watched().Home, "lost", kv.Op{Kind: kv.Put, Value: []byte("1")})
+	l.wait(time.Second)
+	l.must(l.watched().Incoming != nil && l.hasRow(l.watched().Incoming.Copy, "lost"), "the scene is not set: %+v", l.watched())
+	return next, goBack
+}
+
+func (l *orderLog) mustListLostAndSpent(s *site) {
+	list := l.salvageOf(s)
+	l.must(slices.Contains(list.written, "lost") && slices.Contains(slices.Concat(list.deleted, list.maybeDeleted), "spent"), "the salvage lists %+v", list)
+}
+
+func TestStoryAHomeThatIsBehindItsNextStandbyStaysClosed(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		next, goBack := l.overtakeStandby(home, standby)
+		goBack()
+		l.directory.calm()
+		l.wait(5 * time.Second)
+		l.routes.heal()
+		l.wait(10 * time.Second)
+		l.mustStayClosed(l.watched().Home)
+		l.mustWaitFor(l.watched().Home, fleet.CodeWentBack, "`cellstone cell adopt "+home.name+"`")
+
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("40")})
+		l.mustListLostAndSpent(next)
+	})
+}
