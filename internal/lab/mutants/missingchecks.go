@@ -38,7 +38,7 @@ var MissingChecks = []MissingCheck{
 		"internal/multicell/directory/policy.go", "d.now-heard[c.Name]", `d.now-heard[""]`),
 
 	without("wait-ignores-standby", "TestStoryAFailoverWaitsForTheLastGrantOfEitherGrantor/standby", "lease|old home",
-		"internal/multicell/directory/promotion.go", "report.RenewedAgo, ", ""),
+		"internal/multicell/directory/promotion.go", ", report.RenewedAgo", ""),
 	without("wait-ignores-directory", "TestStoryAFailoverWaitsForTheLastGrantOfEitherGrantor/directory", "lease|old home",
 		"internal/multicell/directory/promotion.go", ", d.now-d.lastRenewed(home)", ""),
 
