@@ -15,20 +15,25 @@ import (
 )
 
 // In these runs an operator takes random steps of recovery, and seldom waits for one to end before the next. Any cell may
-// go back, any number of times. The operator never lies: no cell is vouched for, and a copy is forgotten only once listed.
+// go back, any number of times. The operator never lies: a copy is forgotten only once listed, unless its cell is given up.
 
-const quickHastySeeds = 16
+const (
+	quickHastySeeds = 16
+	shortBacklog    = 8 << 10
+)
 
 const (
 	lostWriteListed  Happening = "lost write listed"
 	lostDeleteListed Happening = "lost delete listed"
 	homeAdopted      Happening = "home adopted"
 	copyForgotten    Happening = "retired copy forgotten"
+	restartAdopted   Happening = "home adopted as not restored"
+	cellGivenUp      Happening = "cell forgotten"
 )
 
 func TestHastyOperatorSeeds(t *testing.T) {
 	leaveToFullRun(t)
-	wanted := Happenings{lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit}
+	wanted := Happenings{lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit, lostDeleteUndone, ownIDRecalled, lostExpiredListed, restartAdopted, cellGivenUp}
 	sweep(t, runHastyOperator, seedsToRun(quickHastySeeds), quickHastySeeds, wanted)
 }
 
@@ -50,7 +55,7 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	settings := plainFleet()
 	settings.cells = pick(w.dice, 2, 3)
 	settings.farDelay = pick(w.dice, 2*ms, 40*ms)
-	settings.backlog = pick[uint64](w.dice, 8<<10, 64<<20)
+	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
 		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, adopted: map[uint32]uint64{}}
@@ -61,8 +66,11 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 			o.snapshot(s)
 		}
 		steps := []func(*site){
-			o.snapshot, o.snapshot, o.restore, o.restore, o.restore, o.trust, o.followStatus, o.followStatus, o.adopt, o.failOver,
-			o.failBack, o.drain, o.trySalvage, o.cutLink, o.cutPower, o.mend, o.mend, o.split, o.createTable,
+			o.followStatus, o.followStatus, o.adopt, o.failOver, o.failBack, o.drain, o.trySalvage, o.cutLink, o.cutPower, o.mend, o.mend,
+			o.split, o.createTable, o.restartAlone, o.giveUp, o.stopDirectory, o.drainCutStandby, o.loseCutHome, o.loseCutHome, o.surge,
+		}
+		if seed%5 != 0 { // Only while no cell has gone back is a salvage exact.
+			steps = append(steps, o.snapshot, o.snapshot, o.restore, o.restore, o.restore, o.trust, o.restoreUnseen, o.restoreUnseen)
 		}
 		if seed%3 == 0 {
 			steps = append(steps, o.changesOfMachines()...)
@@ -94,6 +102,10 @@ func (o *hastyOperator) restore(s *site) {
 	if o.chance(0.5) {
 		o.snapshot(s)
 	}
+	o.restoreTo(s, chosen)
+}
+
+func (o *hastyOperator) restoreTo(s *site, chosen cellSnapshot) {
 	o.step("restore %s to %v", s.name, chosen.taken)
 	o.changeDisks(s, chosen.held)
 	s.restore(chosen.backup)
@@ -117,16 +129,24 @@ func (o *hastyOperator) trust(s *site) {
 	o.snapshots[s] = nil // A cell refuses disks from before a trust.
 }
 
-func (o *hastyOperator) adopt(s *site) {
+func (o *hastyOperator) adopt(s *site) { o.adoptAs(adminapi.AdoptRequest{Cell: s.name}) }
+
+func (o *hastyOperator) adoptAs(req adminapi.AdoptRequest) {
 	before := o.chronicle.Map
-	reply, err := ask[adminapi.Adopted](o.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: s.name})
-	o.step("adopt %s: %d spans, %v", s.name, len(reply.Spans), err)
+	reply, err := ask[adminapi.Adopted](o.directory, directory.MethodAdopt, req)
+	o.step("adopt %+v: %d spans, %v", req, len(reply.Spans), err)
+	if req.NotRestored { // It drops nothing.
+		if err == nil && !reply.Repeat {
+			o.note(restartAdopted, nil)
+		}
+		return
+	}
 	if err == nil && !reply.Repeat {
 		o.note(homeAdopted, nil)
 		o.giveUpJobs(func(span fleet.Span) bool { // A retired copy lacks the jobs that were accepted after it, as the command says.
 			was, _ := before.Span(span.ID)
 			moved := span.HomeBehind || slices.Contains(reply.JobsMovedTo, span.Home.Cell)
-			return len(reply.JobsMovedTo) > 0 && was.Home.Cell == s.name && was.Standby == nil && moved
+			return len(reply.JobsMovedTo) > 0 && was.Home.Cell == req.Cell && was.Standby == nil && moved
 		})
 	}
 	for _, named := range reply.Spans {
@@ -148,7 +168,11 @@ func (o *hastyOperator) giveUpJobs(named func(fleet.Span) bool) {
 
 // failOver also fails if a new home then answers without a write that the stated loss excludes.
 func (o *hastyOperator) failOver(s *site) {
-	req := adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: o.chance(0.5)}
+	o.failOverAs(adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: o.chance(0.5)})
+}
+
+func (o *hastyOperator) failOverAs(req adminapi.FailoverRequest) {
+	s := o.site(req.Cell)
 	o.step("fail over %+v", req)
 	before, held := o.chronicle.Map.Spans, o.census(s)
 	atHome := slices.DeleteFunc(slices.Clone(o.all), func(r *receipt) bool {

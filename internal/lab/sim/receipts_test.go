@@ -21,19 +21,22 @@ type receipts struct {
 	all    []*receipt
 	held   map[*site]holdings // As of each cell's last census.
 	listed map[listing]bool
+
+	wentBack  map[*site]bool // The cells whose disks have been changed.
+	checkouts []func()       // Of baskets. Each works once.
 }
 
 // A receipt is for a key that is written once.
 type receipt struct {
 	table, key string
 	position   keyspace.Position
-	// deletes is a key that the same transaction deleted, or "". A copy that has key must have had that delete.
-	deletes string
-	home    fleet.Copy
-	epoch   uint64
-	acked   time.Duration
-	waited  bool
-	excused bool
+	op         kv.Op // Of the same transaction. A copy that has key must have had it.
+	home       fleet.Copy
+	epoch      uint64
+	acked      time.Duration
+	waited     bool
+	excused    bool
+	undone     bool // The key that op deleted has since been found.
 }
 
 func (r *receipt) String() string {
@@ -50,7 +53,7 @@ type listing struct {
 }
 
 func newReceipts(g *globe) *receipts {
-	return &receipts{orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}}
+	return &receipts{orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}, wentBack: map[*site]bool{}}
 }
 
 func (rs *receipts) spanFor(r *receipt) fleet.Span {
@@ -60,34 +63,14 @@ func (rs *receipts) spanFor(r *receipt) fleet.Span {
 	})]
 }
 
-// keepShopping fills baskets, and later turns each into an order, which deletes it.
-func (rs *receipts) keepShopping(mean time.Duration) {
-	count := 0
-	rs.every(mean, func() bool {
-		count++
-		table, tag := pick(rs.dice, fleet.OfUsers(rs.chronicle.Map.Spans)...).Table, fmt.Sprintf("{%d}", count)
-		basket := kv.Op{Kind: kv.Put, Key: []byte(tag + "basket"), Value: make([]byte, rs.settings.padding)}
-		rs.write(&receipt{table: table, key: tag + "visit"}, basket, func() {
-			rs.after(rs.around(100*ms, time.Minute), func() {
-				order := &receipt{table: table, key: tag + "order", deletes: string(basket.Key)}
-				rs.write(order, kv.Op{Kind: kv.Delete, Key: basket.Key}, func() {})
-			})
-		})
-		if len(rs.all) > 0 {
-			rs.readInOwnEpoch(pick(rs.dice, rs.all...))
-		}
-		return !rs.quiet
-	})
-}
-
-// write sends one transaction, of an operation and the receipt's key.
-func (rs *receipts) write(r *receipt, op kv.Op, acknowledged func()) {
+// write sends one transaction, of the receipt's operation and its key.
+func (rs *receipts) write(r *receipt, acknowledged func()) {
 	if rs.quiet {
 		return
 	}
 	r.position = keyspace.PositionOf([]byte(r.key))
 	r.home, r.waited = rs.spanFor(r).Home, rs.chance(0.3)
-	cmd := kv.Command{Ops: []kv.Op{op, {Kind: kv.Put, Key: []byte(r.key), Value: []byte(r.key)}}, WaitRemote: r.waited}
+	cmd := kv.Command{Ops: []kv.Op{r.op, {Kind: kv.Put, Key: []byte(r.key), Value: []byte(r.key)}}, WaitRemote: r.waited}
 	rs.send(r.home, cmd, func(result kv.Result) {
 		if result.Code == kv.OK {
 			r.acked, r.epoch = rs.now, result.Epoch
@@ -165,8 +148,14 @@ func (rs *receipts) stores(m *machine, c fleet.Copy, r *receipt) bool {
 	return found
 }
 
-// changeDisks notes that a cell is about to have only some writes left, and excuses those that no copy in the map then has.
+// changeDisks notes that a cell is about to go back, and have only some writes left.
 func (rs *receipts) changeDisks(changed *site, left holdings) {
+	rs.wentBack[changed] = true
+	rs.excuseAllBut(changed, left)
+}
+
+// excuseAllBut excuses the writes that no copy in the map has, once a cell has only some left.
+func (rs *receipts) excuseAllBut(changed *site, left holdings) {
 	for _, s := range rs.cellsBesides(changed) {
 		rs.census(s)
 	}
@@ -194,15 +183,33 @@ func (rs *receipts) mustBeServedOrListed() {
 		homes[s.ID] = rs.rows(s, s.Home)
 	}
 	for _, r := range rs.all {
-		if _, served := homes[rs.spanFor(r).ID][r.key]; !served && !r.excused {
+		rows := homes[rs.spanFor(r).ID]
+		_, served := rows[r.key]
+		if r.excused {
+			continue
+		}
+		if !served {
 			rs.must(rs.listed[listing{r.key, false}], "a lost write: no home has, and no salvage listed, %v", r)
 			rs.tally[lostWriteListed]++
 		}
+		if _, present := rows[string(r.op.Key)]; r.op.Key != nil {
+			rs.mustListLostOp(r, !served, present)
+		}
 	}
-	for _, r := range rs.all {
-		if _, served := homes[rs.spanFor(r).ID][r.deletes]; served && !r.excused {
-			rs.must(rs.listed[listing{r.deletes, true}], "a lost delete: %s is back, and no salvage listed its delete by %v", r.deletes, r)
-			rs.tally[lostDeleteListed]++
+}
+
+// mustListLostOp checks what a transaction did to its other key. While no cell has gone back, all that was dropped is
+// owed. Otherwise a salvage can only compare two copies, and owes a delete only if its key is still back.
+func (rs *receipts) mustListLostOp(r *receipt, dropped, present bool) {
+	key, exact := string(r.op.Key), len(rs.wentBack) == 0
+	switch {
+	case r.op.Kind == kv.Delete && (present && !r.undone || present && dropped || exact && dropped):
+		rs.must(rs.listed[listing{key, true}], "a lost delete: no salvage listed that of %s (present: %v, used again: %v) by %v", key, present, r.undone, r)
+		rs.tally[lostDeleteListed]++
+	case r.op.Kind == kv.Put && exact && dropped:
+		rs.must(rs.listed[listing{key, false}] || rs.listed[listing{key, true}], "a lost put: no salvage listed that of %s (ttl: %v) by %v", key, r.op.TTL, r)
+		if r.op.TTL != 0 && !present {
+			rs.tally[lostExpiredListed]++
 		}
 	}
 }
