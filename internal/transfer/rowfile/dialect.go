@@ -51,7 +51,7 @@ func (d dialect) textOf(f field, i int) (string, error) {
 		return "", fmt.Errorf("field %d has spaces outside its quotes; remove them, or %s", i+1, quotingAdvice)
 	case hasSpaces && d.padded:
 		return "", fmt.Errorf("field %d has spaces that may be padding, like the first line's; remove them, or put quotes around it", i+1)
-	case !f.quoted && f.text == `\N`:
+	case !f.quoted && !hasSpaces && f.text == `\N`:
 		return "", fmt.Errorf(`field %d is \N, which is a database's NULL; leave the row out, or give it a value`, i+1)
 	case d.mayBeDump && f.quoted && !strings.ContainsAny(f.text, "\"\r\n"+separators):
 		return "", fmt.Errorf("field %d needs no quotes, so they may be part of it, as in a database's dump; %s", i+1, unambiguousAdvice)

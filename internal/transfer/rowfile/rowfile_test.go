@@ -70,6 +70,13 @@ func TestAnyRowsSurviveTheRoundTrip(t *testing.T) {
 	})
 }
 
+func TestAValueThatOnlyResemblesANullSurvivesTheRoundTrip(t *testing.T) {
+	row := rowfile.Row{Key: "a", Value: []byte(`\N `)}
+	if got, err := read(rowfile.CSV, write(t, rowfile.CSV, row)); err != nil || !slices.Equal(got, []string{show(row)}) {
+		t.Errorf("it was read as %q, and %v", got, err)
+	}
+}
+
 func TestNoFieldOfACSVFileIsAFormula(t *testing.T) {
 	for text, want := range map[string]string{
 		"=1+1": "'=1+1", "+1 555": "'+1 555", "-1+A1": "'-1+A1", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "'%09=1", "＝1": "'＝1",
