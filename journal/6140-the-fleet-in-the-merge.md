@@ -72,12 +72,18 @@ A shared table used to serve as soon as one cell had its record. If that cell an
 A number is now a hash of the name and a count of its draws, so the record alone tells every number that the name has had, and none is given out again.
 Counting up would do that too, but a directory that had forgotten a table would then be sure to repeat its number.
 
+## The standing order
+
+An order never accepts an unknown loss, so it leaves alone a standby that has started cold (journal 6030). But its failover also wrote off the standbys in the dead cell, and a cold home that waited for one was then adopted unasked.
+Marks miss the last two seconds, so old disks could have opened with no person involved. Such a home now stays closed until an operator repeats the failover. With no order it would have been closed too, so an order costs nothing here.
+
 ## What remains
 
-- **Inventories are closed.** A cancel is not as safe as its order, and a replay repeats orders in the feed. No random search of recoveries sells carts yet.
+- For inventories, at the time of the merge:
   - A shard reopens by itself if its old home's disks are from after the cut, before the dropped orders, and are put back after the failover.
   - If a failover accepts a gap in a stream of data, the shards and stock that go to the same cell are not held to their stated watermark either.
   - `shardwrites.go` is nearly covered by marks. It still sees about one second more.
-- **The standing order is closed** until a failover notices a restored standby of jobs without guessing. The warning about homes that stay closed has no test.
+- The warning about homes that stay closed after an ordered failover has no test.
 - If an operator vouches for both cells that have stored a shared table, a restored directory can still forget it. Its rows then stay in the group, and return under its name.
+- With workers, a stream reports the memory of all their nodes together. `TestStoryAReceiversMemoryIsBoundedAcrossRanges` compares that with one node's limit, and fails with seed 3. It should ask each node.
 - A backfill that has paused is given up early if its span has a working standby, although a candidate no longer holds its home up.

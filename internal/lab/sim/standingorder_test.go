@@ -230,6 +230,23 @@ func TestStoryAStandingOrderFailsOverARegionAndLeavesATableWithNoStandby(t *test
 	})
 }
 
+// Only the dead standby could tell whether the home's disks have its last writes.
+func TestStoryAStandingOrderOpensNoHomeThatWaitsForItsStandby(t *testing.T) {
+	tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		l.giveOrder(adminapi.PolicyRequest{After: usualOrder.After, MaxLoss: time.Hour, For: time.Hour})
+		standby.each((*machine).cutPower)
+		l.must(l.until(patience, func() bool { return len(l.chronicle.Map.FailoversOf(standby.name)) > 0 }), "the order holds back: %+v", l.policy())
+		l.wait(10 * time.Second)
+		powerCycle(home)
+		l.mustStayClosed(l.watched().Home)
+		l.mustWaitFor(l.watched().Home, fleet.CodeCold, "`cellstone cell failover "+standby.name+"`")
+		l.failOverAtAnyLoss(standby)
+		l.mustReopen()
+	})
+}
+
 func TestStoryAFailoverDoesNotWaitAgainForLeasesThatHaveRunOut(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		old := sc.span().Home

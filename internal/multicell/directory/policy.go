@@ -73,9 +73,6 @@ func (d *draft) replaceOrder(req PolicyRequest) (none struct{}, err error) {
 		d.tell("the standing order was withdrawn by "+req.By, fleet.Span{})
 		return none, nil
 	}
-	if !d.unfinished { // Nobody would be watching if the standby had been restored. See journal/6100.
-		return none, adminapi.ErrUnfinished("a standing order")
-	}
 	d.Order, err = failoverpolicy.NewOrder(req.PolicyRequest, req.By, d.facts())
 	d.tell("a standing order was given by "+req.By, fleet.Span{})
 	return none, err
@@ -115,8 +112,17 @@ func (d *draft) obtain(permit failoverpolicy.Permit, before failoverpolicy.Facts
 	if t, under := d.Failovers[a.Cell]; under {
 		t.OrderedBy = d.Order.By
 		d.Failovers[a.Cell] = t
+	} else {
+		d.noteOrdered(a.Cell) // It had nothing to promote.
 	}
 	return nil
+}
+
+// noteOrdered records that no operator has written off the standbys in a cell.
+func (d *draft) noteOrdered(cellName string) {
+	for _, s := range d.spans(standingByIn(cellName)) {
+		d.amend(s, func(n *note) { n.ByOrder = n.Condemned })
+	}
 }
 
 func policyProblems(policy *adminapi.Policy) (problems []adminapi.Problem) {

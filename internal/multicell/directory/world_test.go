@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 const (
@@ -41,7 +43,6 @@ type world struct {
 
 	cells     []*modelCell
 	jobs      bool
-	gated     bool // Config.Unfinished is off.
 	unchecked bool // A benchmark has no time for the invariants.
 }
 
@@ -63,7 +64,7 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *actor.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Voters: w.describeVoters, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs, Unfinished: !w.gated})
+		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Voters: w.describeVoters, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return
@@ -188,6 +189,13 @@ func perform[Reply any](w *world, method string, request any) (Reply, error) {
 	e := begin[Reply](w, method, request)
 	w.until(time.Minute, func() bool { return e.done })
 	return e.reply, e.err
+}
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
+		return failure.Code
+	}
+	return ""
 }
 
 // checkOneHome is the point of it all.
