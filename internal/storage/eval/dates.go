@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"cmp"
-
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -69,11 +67,12 @@ func (e *Evaluator) leadSeenByBoth(receiversClock kv.Timestamp) kv.Timestamp {
 
 // A conversion takes the dates in effects from a range's clocks to the cell time of a standby.
 type conversion struct {
-	rows, records kv.Timestamp // What to add to their expiries.
+	rows    kv.Timestamp // What to add to their expiries.
+	records recordShift
 }
 
 func (e *Evaluator) conversionFor(receiversClock kv.Timestamp) conversion {
-	return conversion{rows: -e.leadSeenByBoth(receiversClock), records: dateShift(e.recordTime(), cmp.Or(receiversClock, e.now.Wall))}
+	return conversion{rows: -e.leadSeenByBoth(receiversClock), records: e.shiftIntoStream(receiversClock)}
 }
 
 func (c conversion) apply(effects *Effects) {
@@ -82,8 +81,7 @@ func (c conversion) apply(effects *Effects) {
 		row.Expires = shiftExpiry(row.Expires, c.rows)
 	}
 	for i := range effects.Retries {
-		retry := &effects.Retries[i]
-		retry.Record = redated(retry.Record, c.records)
+		effects.Retries[i] = c.records.apply(effects.Retries[i])
 	}
 }
 
@@ -111,8 +109,8 @@ func (e *Evaluator) dropStandbyLead() {
 	rowsTime := e.now.Wall + meta.Span.KeptLead
 	switch {
 	case e.leadOver(rowsTime) != 0:
-		e.noteStep(meta.Time, rowsTime)
-		meta.Time, e.deadStretches = rowsTime, nil
+		meta.setTime(rowsTime)
+		e.deadStretches = nil
 		e.vouched = confirmations{} // They were measured on the time that has just been given up.
 	case rowsTime.Sub(meta.Time) > maxSlowedLead:
 		// The cell time has stepped forward, so the lead may have come from clocks that were behind.
