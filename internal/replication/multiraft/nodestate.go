@@ -47,7 +47,7 @@ func newNodeState(config Config, now celltime.Reading) nodeState {
 	}
 	n.clock = celltime.New(celltime.Config{
 		Published: cmp.Or(config.CellTime, new(celltime.Published)), Nonce: config.Rand.Uint64(),
-		RoundTrip: time.Duration(n.peers.Distance()), Lifetime: n.peers.Linger(),
+		RoundTrip: time.Duration(n.peers.Distance()), Lifetime: n.peers.Linger(), InFleet: config.InFleet,
 	})
 	n.setTime(now)
 	return n

@@ -92,6 +92,7 @@ func (l *leaderTasks) call(t *actor.Task, cmd *kv.Command) (result kv.Result) {
 
 func (l *Host) openCellLeader(t *actor.Task) (*cellLeader, error) {
 	c := newCellLeader()
+	c.methods[methodTime] = actor.Typed(l.timeChecker.testify)
 	if l.config.Cell == fleet.DirectoryCell {
 		return c, l.staffDirectory(t, c)
 	}
@@ -125,9 +126,13 @@ func (l *Host) openDirectory(t *actor.Task) (*directory.Directory, error) {
 	c := l.config
 	boot, _ := c.Node.Boots()
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
+	stored := func(m *fleet.Map) {
+		l.timeChecker.setMap(m)
+		c.Node.SetMap(m)
+	}
 	return directory.Open(t, directory.Config{
 		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, Voters: c.Node.Voters,
-		Stored: c.Node.SetMap, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil, Unfinished: c.Unfinished,
+		Stored: stored, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil, Unfinished: c.Unfinished,
 	})
 }
 

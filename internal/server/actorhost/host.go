@@ -27,6 +27,7 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 )
 
 // A Node is what a Host needs of its own node, beyond an actor.World.
@@ -52,6 +53,9 @@ type Node interface {
 	// SetWaits says why the cell's homes are closed. It is called after each node sync while any is, and once more.
 	SetWaits([]fleet.Wait)
 
+	// JudgeTime passes on the times of other cells. See celltime.Clock.Judge.
+	JudgeTime([]celltime.Testimony)
+
 	LeaseHolder
 }
 
@@ -71,6 +75,9 @@ type Config struct {
 
 	// HasCellTime reports whether the time of day that Run is given no longer rests on this machine's wall clock.
 	HasCellTime func() bool
+
+	// CellTime says how far that time can be trusted.
+	CellTime *celltime.Published
 
 	// SavedMap is the last map that an earlier run of the node saved, or nil. It may be of any
 	// age, and it is used only until the span manager answers.
@@ -114,8 +121,9 @@ type Jobs struct {
 type Host struct {
 	leaderTasks
 
-	nodeAgent *nodeagent.Agent // Nil if the node runs no tasks.
-	permits   *fence.Keeper
+	nodeAgent   *nodeagent.Agent // Nil if the node runs no tasks.
+	permits     *fence.Keeper
+	timeChecker *timeChecker
 
 	serial      uint64          // Zero until the span manager has given a map.
 	fleet       mapsync.Version // The map of that serial, or else the saved one.
@@ -139,6 +147,11 @@ func New(config Config) *Host {
 	l.permits = fence.NewKeeper(l.root)
 	if config.SavedMap != nil {
 		l.leases.setCellMap(l.fleet)
+	}
+	l.timeChecker = &timeChecker{cell: config.Cell, clock: config.CellTime, judge: config.Node.JudgeTime}
+	l.timeChecker.setMap(config.SavedMap)
+	if !config.Alone {
+		l.root.Go(l.timeChecker.run)
 	}
 	if l.briefed() {
 		l.root.Go(l.keepBriefed)

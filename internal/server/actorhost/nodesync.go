@@ -110,6 +110,7 @@ func (l *Host) learn(serial uint64, v mapsync.Version) {
 	if serial > l.serial {
 		l.serial, l.fleet = serial, v
 		l.leases.setCellMap(v)
+		l.timeChecker.setMap(v.Map)
 		l.config.Node.FollowMap(serial, v.Map)
 		l.tellSchedulers(func(s *Schedulers) { s.fleet = v.Map })
 		l.config.Node.SaveMap(v.Map)
