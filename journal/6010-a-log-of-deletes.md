@@ -62,6 +62,15 @@ Checkout at 100,000 writes a second for 20 s, on two cells of three nodes that s
 
 That is 0.2% less, within the noise. The median p99 was 12.6 ms before and 11.8 ms after. Checkout deletes nothing, so it pays only a few bytes in each entry.
 
+The worst case is a queue, whose rows are all deleted before the log hears that the standby has them. On the same fleet, two `redis-benchmark -r 20000 -c 50 -P 32` ran at once, one with `SET`s of 300 bytes and one with `DEL`s.
+
+| Commands a second | Four runs | Median |
+| --- | --- | --- |
+| Before | 142,908, 170,430, 175,290, 164,645 | 167,500 |
+| With the log | 154,238, 155,719, 158,928, 154,056 | 155,000 |
+
+That is 7.5% less, and took 8.6% more CPU time. Each such value is in the range's log twice, which is the likely cause. Logging keys alone was not measured.
+
 ## What remains
 
 - With a dead standby, short-lived keys fill the disk as inserts do. No finite disk can name unboundedly many keys.
