@@ -119,10 +119,14 @@ func (inv *Inventory) Place(ctx context.Context, id string, lines []Line, order 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a call
 // whose outcome was unknown from taking effect later.
 //
-// If the order was placed with WaitRemote, or has been archived, Cancel answers only once the standby has the cancel too.
-func (inv *Inventory) Cancel(ctx context.Context, id string) (Cart, error) {
+// It takes [WaitRemote], and waits for the standby anyway if the order was placed with that, or has been archived.
+func (inv *Inventory) Cancel(ctx context.Context, id string, opts ...Option) (Cart, error) {
+	wait, err := onlyOption(opts, optionWaitRemote, "Cancel takes only the option WaitRemote; the cart's id makes it safe to repeat")
+	if err != nil {
+		return Cart{}, err
+	}
 	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Cancel(d, id)
+		return d.state.protocol.Cancel(d, id, wait == WaitRemote())
 	})
 }
 

@@ -10,7 +10,7 @@ An order was placed with `wait_remote`, and canceled while its cell was cut off.
 
 | Option | |
 | --- | --- |
-| `Cancel` takes `wait_remote` | The default would stay unsafe, and whoever refunds seldom knows how the order was placed. |
+| `Cancel` takes `wait_remote` | Added too, but not enough: the default would stay unsafe, and whoever refunds seldom knows how the order was placed. |
 | Every cancel of an order waits | No format changes. But checkout cancels after an unknown outcome, and that would fail for as long as a standby is dead, even in a shop that never waits. |
 | A row beside each order that waited | The archive would need twice the deletes. |
 | **A flag in the order's row** | Chosen. The cancel of such an order waits, and so does a repeat of it. |
@@ -30,5 +30,5 @@ To read each row first and skip the equal ones would have doubled the commands, 
 Reading the code showed the opposite fault too. If an order and its seal were both dropped, only the seal was replayed, and the feed never had the order. Such a seal now gives way.
 
 ## What remains
-- An order that did not wait, and has not been archived, is usually on the standby all the same. Its cancel can be dropped by a failover whose loss is accepted. A caller who minds can repeat the `Place` with `wait_remote` first.
+- An order that did not wait, and has not been archived, is usually on the standby all the same. Its cancel can be dropped by a failover whose loss is accepted. A caller who minds gives the cancel `wait_remote`, which Redis commands cannot.
 - A read can show a cancel that its standby does not yet have.

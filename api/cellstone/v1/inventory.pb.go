@@ -322,9 +322,11 @@ func (x *PlaceRequest) GetWaitRemote() bool {
 }
 
 type CancelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inventory     string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Answer only once the standby has the cancel. That is so anyway if the order waited, or has been archived.
+	WaitRemote    bool `protobuf:"varint,3,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *CancelRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *CancelRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
 }
 
 type GetCartRequest struct {
@@ -844,10 +853,12 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\vorder_bytes\x18\x05 \x01(\fR\n" +
 	"orderBytes\x12\x1f\n" +
 	"\vwait_remote\x18\x06 \x01(\bR\n" +
-	"waitRemote\"=\n" +
+	"waitRemote\"^\n" +
 	"\rCancelRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\">\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
+	"\vwait_remote\x18\x03 \x01(\bR\n" +
+	"waitRemote\">\n" +
 	"\x0eGetCartRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xdb\x03\n" +

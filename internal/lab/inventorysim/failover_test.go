@@ -13,9 +13,11 @@ func TestACancelIsAsSafeAsItsOrder(t *testing.T) {
 	for name, c := range map[string]struct {
 		places   []bool // Whether each call waits.
 		archived bool
+		asks     bool
 		want     inventory.Code // While the standby takes nothing.
 	}{
 		"an order that did not wait":      {places: []bool{false}},
+		"a cancel that asks to wait":      {places: []bool{false}, asks: true, want: inventory.Unknown},
 		"an order that waited":            {places: []bool{true}, want: inventory.Unknown},
 		"an order whose repeat waited":    {places: []bool{false, true}, want: inventory.Unknown},
 		"an order that has been archived": {places: []bool{false}, archived: true, want: inventory.Unknown},
@@ -33,10 +35,10 @@ func TestACancelIsAsSafeAsItsOrder(t *testing.T) {
 				}
 				st.stalled[st.shard(east)], order.cancelSent = st.now+time.Minute, true
 				for range 2 { // A repeat finds the cart canceled, and must still wait.
-					st.requireCode(c.want, errorIn(st.inv.Cancel(st.driver(), order.id)))
+					st.requireCode(c.want, errorIn(st.inv.Cancel(st.driver(), order.id, c.asks)))
 				}
 				st.task.Sleep(time.Minute)
-				st.requireCode("", errorIn(st.inv.Cancel(st.driver(), order.id)))
+				st.requireCode("", errorIn(st.inv.Cancel(st.driver(), order.id, false)))
 				st.shard(east).failOver(time.Hour)
 				st.shard(east).addStandby()
 				st.reopen(st.inv, st.driver(), east, true)
@@ -83,7 +85,7 @@ func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
 			}
 			if i == 0 {
 				c.cancelSent, want[c.id] = true, []inventory.State{inventory.Canceled}
-				st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id)))
+				st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id, false)))
 			}
 		}
 		shard.failOver(st.now)

@@ -220,7 +220,7 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 	case 3:
 		c.cancelSent = true
 		waited := c.waited
-		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id) })
+		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id, false) })
 		c.refunded = c.refunded || ok && waited
 		if answer.Sealed && !answer.Duplicate {
 			s.seen["cancel of a sealed order"]++

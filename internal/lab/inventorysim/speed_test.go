@@ -165,7 +165,7 @@ func TestARememberedHoldDecidesNoAnswer(t *testing.T) {
 		}
 		changed, canceled, placed := held(), held(), held()
 		st.requireCode("", errorIn(other.Hold(st.driver(), changed.id, mugs(2), time.Minute)))
-		st.requireCode("", errorIn(other.Cancel(st.driver(), canceled.id)))
+		st.requireCode("", errorIn(other.Cancel(st.driver(), canceled.id, false)))
 		st.requireCode("", errorIn(other.Place(st.driver(), placed.id, nil, nil, false)))
 
 		answer, err := st.inv.Place(st.driver(), changed.id, nil, nil, false)

@@ -97,7 +97,7 @@ func TestWhatACartCosts(t *testing.T) {
 
 		st.requireCode(inventory.SoldOut, st.buy(west, rare))
 		st.requireCost("a cart just after a sell-out", 1, 0, func() { st.requireCode(inventory.SoldOut, st.buy(west, rare)) })
-		st.requireCode("", errorIn(st.inv.Cancel(st.driver(), c.id)))
+		st.requireCode("", errorIn(st.inv.Cancel(st.driver(), c.id, false)))
 		st.requireCode("", st.buy(west, rare))
 	})
 }
@@ -114,7 +114,7 @@ func TestAnArchivedOrderIsCanceledOnce(t *testing.T) {
 
 		c.cancelSent = true
 		st.driver().Each(3, func(d inventory.Driver, _ int) {
-			if _, err := st.inv.Cancel(d, c.id); err != nil {
+			if _, err := st.inv.Cancel(d, c.id, false); err != nil {
 				st.failf("a cancel failed: %v", err)
 			}
 		})
@@ -134,7 +134,7 @@ func TestAReadOfAnArchivedOrderSaysThatItsShardIsClosed(t *testing.T) {
 		st.task.Sleep(2 * twoCells.Keep)
 		st.requireCode("", st.inv.ArchiveCarts(st.driver(), east))
 		st.stalled[st.shard(east)], c.cancelSent = st.now+time.Hour, true
-		st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id)))
+		st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id, false)))
 		st.shard(east).failOver(st.now)
 		found, err := st.inv.Cart(st.driver(), c.id)
 		st.require(err == nil && found.State == inventory.Placed && found.ShardClosed, "after its cancel was dropped, a read gave %+v, %v", found, err)
@@ -171,7 +171,7 @@ func TestALateCancelOfAnOrderThatWasGivenUpFreesNothing(t *testing.T) {
 			clear(st.stalled)
 			st.reopen(st.inv, st.driver(), east, true)
 		})}
-		st.requireCode("", errorIn(st.inv.Cancel(d, c.id)))
+		st.requireCode("", errorIn(st.inv.Cancel(d, c.id, false)))
 		st.requireCode(inventory.SoldOut, st.buy(west, mugs(101)))
 	})
 }

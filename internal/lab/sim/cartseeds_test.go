@@ -230,5 +230,5 @@ func (c *cartCaller) place(d inventory.Driver, cart *soldCart) {
 }
 
 func (c *cartCaller) cancel(d inventory.Driver, cart *soldCart) {
-	c.change(cart, inventory.Canceled, func() (inventory.Cart, error) { return c.inv.Cancel(d, cart.id) })
+	c.change(cart, inventory.Canceled, func() (inventory.Cart, error) { return c.inv.Cancel(d, cart.id, false) })
 }

@@ -54,7 +54,7 @@ func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, wai
 	case len(order) > MaxOrderSize:
 		return Cart{}, failf(BadRequest, "an order has at most %d bytes, not %d", MaxOrderSize, len(order))
 	case waitRemote && c.layout.NoStandby:
-		return Cart{}, failf(BadRequest, "the inventory has no standby to wait for")
+		return Cart{}, errNoStandby
 	}
 	return c.update(id, change{likelyNew: len(lines) > 0, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
 		next := Record{State: Placed, Lines: lines, Order: order, Waited: waitRemote}
@@ -82,9 +82,13 @@ func checkUnfinished(id CartID, r Record) error {
 }
 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a late attempt.
-// If the order is sure to survive a failover, it answers only once the cancel is too.
-func (inv *Inventory) Cancel(d Driver, id CartID) (Cart, error) {
-	return inv.begin(d).update(id, change{cancels: true, apply: func(old Record) (Record, error) {
+// With waitRemote, or if the order is sure to survive a failover, it answers only once the shard's standby has the cancel.
+func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool) (Cart, error) {
+	c := inv.begin(d)
+	if waitRemote && c.layout.NoStandby {
+		return Cart{}, errNoStandby
+	}
+	return c.update(id, change{cancels: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
 		if old.State == Canceled || old.State == Expired {
 			return old, nil
 		}

@@ -78,9 +78,10 @@ func failf(code Code, format string, args ...any) *Error {
 }
 
 var (
-	errChanged  = &Error{Code: Unavailable, Detail: "the deadline passed while units were being moved; try again", transient: true}
-	errRefilled = &Error{Code: Unavailable, Detail: errChanged.Detail, transient: true}
-	errDeadline = &Error{Code: Unavailable, Detail: "the deadline has passed; try again", transient: true}
+	errChanged   = &Error{Code: Unavailable, Detail: "the deadline passed while units were being moved; try again", transient: true}
+	errRefilled  = &Error{Code: Unavailable, Detail: errChanged.Detail, transient: true}
+	errNoStandby = failf(BadRequest, "the inventory has no standby to wait for")
+	errDeadline  = &Error{Code: Unavailable, Detail: "the deadline has passed; try again", transient: true}
 )
 
 func isTransient(err error) bool {

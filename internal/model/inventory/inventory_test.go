@@ -59,7 +59,7 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		{errorIn(inv.Hold(d, testID, nil, time.Minute)), BadRequest, "needs a line"},
 		{errorIn(inv.Hold(d, testID, mugs, 0)), BadRequest, "a hold lasts"},
 		{errorIn(inv.Hold(d, testID, mugs, math.MaxInt64)), BadRequest, "a hold lasts"},
-		{errorIn(inv.Cancel(d, elsewhere)), UnknownCell, "north-9"},
+		{errorIn(inv.Cancel(d, elsewhere, false)), UnknownCell, "north-9"},
 		{errorIn(inv.Cart(d, elsewhere)), UnknownCell, "north-9"},
 		{errorIn(inv.Stock(d, "{mug}")), BadRequest, "no braces"},
 		{errorIn(inv.AddStock(d, "mug", 1, "")), BadRequest, "request id"},

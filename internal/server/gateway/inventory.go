@@ -65,16 +65,12 @@ func (s inventoryService) Place(ctx context.Context, req *pb.PlaceRequest) (*pb.
 	if t.err != nil {
 		return nil, t.err
 	}
-	var wait client.Option
-	if req.WaitRemote {
-		wait = client.WaitRemote()
-	}
-	cart, err := s.open(ctx, req).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), wait)
+	cart, err := s.open(ctx, req).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), waitRemoteIf(req.WaitRemote))
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
 func (s inventoryService) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CartResponse, error) {
-	cart, err := s.open(ctx, req).Cancel(ctx, req.Id)
+	cart, err := s.open(ctx, req).Cancel(ctx, req.Id, waitRemoteIf(req.WaitRemote))
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
@@ -140,4 +136,11 @@ func (s inventoryService) GetStock(ctx context.Context, req *pb.GetStockRequest)
 		return nil, err
 	}
 	return &pb.GetStockResponse{Available: stock.Available, Exact: stock.Exact, Unreachable: stock.Unreachable}, nil
+}
+
+func waitRemoteIf(asked bool) (wait client.Option) {
+	if asked {
+		wait = client.WaitRemote()
+	}
+	return wait
 }

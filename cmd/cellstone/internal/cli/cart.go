@@ -69,25 +69,22 @@ func (a *app) cartPlaceCommand() *cobra.Command {
 		Example: "  id=$(cellstone cart new)\n  cellstone cart place $id mug=2 tea=1 --order 'invoice 42'",
 	}
 	order := cmd.Flags().String("order", "", "your own `text`, to store with the order")
-	waitRemote := cmd.Flags().Bool("wait-remote", false, "wait until the standby has the order")
+	waitRemote := waitRemoteFlag(cmd, "wait until the standby has the order")
 	return a.onInventory(cmd, "place cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
 		lines, err := parseCartLines(args[1:])
 		if err != nil {
 			return err
 		}
-		var wait client.Option
-		if *waitRemote {
-			wait = client.WaitRemote()
-		}
-		cart, err := inv.Place(ctx, args[0], lines, []byte(*order), wait)
+		cart, err := inv.Place(ctx, args[0], lines, []byte(*order), waitRemote())
 		return a.printCart(args[0], cart, err)
 	})
 }
 
 func (a *app) cartCancelCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cancel ID", Short: "Free the units of a hold or an order", Args: cobra.ExactArgs(1)}
+	waitRemote := waitRemoteFlag(cmd, "wait until the standby has the cancel, even if the order did not wait")
 	return a.onInventory(cmd, "cancel cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
-		cart, err := inv.Cancel(ctx, args[0])
+		cart, err := inv.Cancel(ctx, args[0], waitRemote())
 		return a.printCart(args[0], cart, err)
 	})
 }
@@ -150,4 +147,15 @@ func (a *app) printUnmet(object fields, err error) error {
 		object["item"], object["available"] = unmet.Item, unmet.Available
 	}
 	return errors.Join(a.print(object, func(io.Writer) {}), classify(err))
+}
+
+// waitRemoteFlag declares the flag, and returns a function that gives its option once the flags are parsed.
+func waitRemoteFlag(cmd *cobra.Command, usage string) func() client.Option {
+	asked := cmd.Flags().Bool("wait-remote", false, usage)
+	return func() (wait client.Option) {
+		if *asked {
+			wait = client.WaitRemote()
+		}
+		return wait
+	}
 }
