@@ -73,10 +73,17 @@ func (b *Bucket) claim(ctx context.Context) error {
 	return err
 }
 
+// mostDamaged is how often in a row an object may be damaged on its way to the storage.
+const mostDamaged = 5
+
 func (b *Bucket) put(ctx context.Context, name string, contents []byte, o minio.PutObjectOptions) error {
 	o.SendContentMd5, o.DisableContentSha256 = true, true
-	_, err := b.s3.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(contents), int64(len(contents)), o)
-	return err
+	for sent := 1; ; sent++ {
+		_, err := b.s3.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(contents), int64(len(contents)), o)
+		if minio.ToErrorResponse(err).Code != minio.BadDigest || sent == mostDamaged {
+			return err
+		}
+	}
 }
 
 func (b *Bucket) saveManifest(ctx context.Context, text []byte) error {

@@ -63,6 +63,7 @@ type uploadingFleet struct {
 	mu     sync.Mutex
 	tables []string
 	epoch  uint64
+	remade int                             // How often the tables have been dropped and created again.
 	onStep func(eval.Step) (losesCut bool) // It may change the fields above.
 }
 
@@ -80,7 +81,7 @@ func (f *uploadingFleet) Call(_ context.Context, _ string, request, reply any) e
 	case *Layout:
 		for i, name := range f.tables {
 			reply.Tables = append(reply.Tables, adminapi.TableSpec{Name: name})
-			reply.Parts = append(reply.Parts, Part{Table: name, Bounds: keyspace.Whole(keyspace.TableID(i + 1)), Epoch: f.epoch})
+			reply.Parts = append(reply.Parts, Part{Table: name, Bounds: keyspace.Whole(keyspace.TableID(i + 1 + 10*f.remade)), Epoch: f.epoch})
 		}
 	case *StepReply:
 		step := request.(StepRequest).Step
@@ -163,10 +164,10 @@ func TestAnyOneAnswerOfTheStorageMayBeLost(t *testing.T) {
 	}
 }
 
-func TestAPieceThatIsDamagedOnItsWayIsSentAgain(t *testing.T) {
-	var pieces atomic.Int32
+func TestWhateverIsDamagedOnItsWayIsSentAgain(t *testing.T) {
+	var sent sync.Map
 	smallUploads().backUp(t, startBucket(t, stallPatience, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if isPiece(r) && pieces.Add(1) == 1 {
+		if _, again := sent.LoadOrStore(r.Method+r.URL.Path, true); r.Method == http.MethodPut && !again {
 			body, _ := io.ReadAll(r.Body)
 			body[len(body)/2] ^= 1
 			r.Body = io.NopCloser(bytes.NewReader(body))
@@ -247,6 +248,7 @@ func TestABackupStartsAgainAfterAMoveOrADrop(t *testing.T) {
 		"a move":               {eval.Read, func(f *uploadingFleet) { f.epoch++ }},
 		"a drop":               {eval.Read, drop},
 		"a drop after the cut": {eval.Await, drop},
+		"a namesake":           {eval.Read, func(f *uploadingFleet) { f.remade++ }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket := startBucket(t, stallPatience, func(w http.ResponseWriter, r *http.Request, honest http.Handler) { honest.ServeHTTP(w, r) })

@@ -79,6 +79,8 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 			o.Notice("A table has just been created, so the backup is taking a later cut.")
 		case later.changedSince(layout.Parts, Part.movedSince):
 			o.Notice("A span has moved before it was read, so the backup is starting again with a later cut.")
+		case !later.hasHomes(layout.Parts):
+			o.Notice("A table has been dropped and created again, so the backup is starting again with the new one.")
 		default:
 			return nil, err
 		}
