@@ -34,7 +34,11 @@ var spanManagerMethods = new(spanmanager.Manager).Methods()
 
 // IsForSchedulers reports whether a command that this package Handles is for Schedulers.Serve, in a cell that runs jobs.
 func IsForSchedulers(cellName string, cmd *kv.Command) bool {
-	return cellName != fleet.DirectoryCell && !IsForReceivers(cmd) && spanManagerMethods[actor.MethodOf(cmd)] == nil
+	if cellName == fleet.DirectoryCell || IsForReceivers(cmd) {
+		return false
+	}
+	method := actor.MethodOf(cmd)
+	return method != methodTime && spanManagerMethods[method] == nil
 }
 
 // A schedulerTerm stands for one term of the Schedulers among the Host's agents.
