@@ -164,6 +164,31 @@ func TestABackupIsOneCutThroughSplitsMovesAndDeaths(t *testing.T) {
 
 // The upper ranges get a later cut than the rest, as if each were copied in its own time.
 // On a machine so slow that nobody writes between the two, it tries again with a wider gap.
+func TestARetryAfterARestoreIsAppliedOnce(t *testing.T) {
+	t.Parallel()
+	source, dir := smallFleet(t), t.TempDir()
+	take := func(sh shell, order string) (values []any) {
+		for i := range 20 { // The keys are in several ranges.
+			values = append(values, sh.insist("add", fmt.Sprint("sold-", i), "--by=1", "--request-id="+order).object()["value"])
+		}
+		return values
+	}
+	source.addBallast()
+	before := take(source, "before")
+	var after []any
+	source.must(source.backUpAround(dir, func() { after = take(source, "after the cut") }))
+	source.ok("dev", "down", "--destroy")
+
+	target := smallFleet(t)
+	target.ok("backup", "restore", dir).has(`{"keys": %d}`, ballastKeys+20)
+	if first, second := take(target, "before"), take(target, "after the cut"); !slices.Equal(first, before) || !slices.Equal(second, after) {
+		t.Errorf("the retries got %v and %v, and not %v and %v", first, second, before, after)
+	}
+	for i := range 20 {
+		target.ok("get", fmt.Sprint("sold-", i)).has(`{"value": "2"}`)
+	}
+}
+
 func TestABrokenCutIsCaught(t *testing.T) {
 	t.Parallel()
 	defer fleettest.Room(t, 6)()

@@ -92,8 +92,8 @@ func TestAManifestMustCoverItsTablesAndStayInItsFolder(t *testing.T) {
 
 func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 3, "sha256": ["anything"]}`), 0o600))
-	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 3") {
+	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 4, "sha256": ["anything"]}`), 0o600))
+	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 4") {
 		t.Errorf("got %v", err)
 	}
 }

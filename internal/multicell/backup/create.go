@@ -62,6 +62,7 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 				pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts)),
 			}
 			m.Files, err = r.readAll(ctx, store)
+			m.hasOwnIDs = r.hasOwnIDs.Load()
 		}
 		if !errors.Is(err, errOtherTables) && !hasCode(err, CodeCutLost) {
 			m.Cut, m.Tables = c.at, c.tables
@@ -105,6 +106,7 @@ type reader struct {
 	meter        *meter
 	done         []atomic.Bool            // For each part.
 	left         map[string]*atomic.Int32 // The parts of each cell that are not done.
+	hasOwnIDs    atomic.Bool
 }
 
 func (r *reader) unread() (parts []Part) {
@@ -145,11 +147,16 @@ func (r *reader) eachPart(ctx context.Context, atOnce int, read func(ctx context
 	return inEachCell(ctx, r.parts, atOnce, func(ctx context.Context, i int) error {
 		defer r.done[i].Store(true)
 		defer r.left[r.parts[i].Cell].Add(-1)
-		return read(ctx, i, &Cursor{Backup: r.backup, At: r.at, Part: r.parts[i]})
+		return read(ctx, i, &Cursor{Backup: r.backup, At: r.at, Part: r.parts[i], First: r.parts[i].Bounds.First})
 	})
 }
 
 // count adds to the progress what was read since a cursor's part was as given.
 func (r *reader) count(was Part, now *Cursor, rows, bytes int) {
-	r.meter.add(float64(now.Part.Bounds.First-was.Bounds.First)/math.MaxUint64/float64(r.storedTables), rows, bytes)
+	share := float64(now.Part.Bounds.First-was.Bounds.First) / math.MaxUint64 / float64(r.storedTables)
+	if now.InOwnIDs {
+		share = 0
+		r.hasOwnIDs.Store(true)
+	}
+	r.meter.add(share, rows, bytes)
 }

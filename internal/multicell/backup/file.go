@@ -23,7 +23,7 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// A File holds the rows of a run of a table's positions, in order.
+// A File holds the rows of a run of a table's positions, in order, and then their callers' own IDs.
 //
 //	file  = block...
 //	block = length (4) | checksum (4) | rows, compressed
@@ -65,9 +65,9 @@ func (t *Tally) hash() (hash.Hash, error) {
 	return sum, sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(t.Hash)
 }
 
-// blockOf makes a block of a page that has n rows. An empty page needs none.
-func blockOf(rows []byte, n int) []byte {
-	if n == 0 {
+// blockOf makes a block of a page. An empty page needs none.
+func blockOf(rows []byte) []byte {
+	if len(rows) == 0 {
 		return nil
 	}
 	return appendBlock(nil, snappy.Encode(nil, rows))
@@ -116,6 +116,16 @@ type block struct {
 	encoded int
 }
 
+// keys counts the rows that are no own IDs.
+func (b block) keys() (n int) {
+	for _, row := range b.rows {
+		if !row.IsOwnID() {
+			n++
+		}
+	}
+	return n
+}
+
 // read passes each block to take, and fails if the file is not as the manifest says.
 func (f *File) read(ctx context.Context, store Store, take func(block) error) error {
 	file, err := store.open(ctx, f.Name)
@@ -140,7 +150,7 @@ func (f *File) read(ctx context.Context, store Store, take func(block) error) er
 		if err := take(b); err != nil {
 			return err
 		}
-		rows, size = rows+int64(len(b.rows)), size+int64(b.size)
+		rows, size = rows+int64(b.keys()), size+int64(b.size)
 	}
 	if rows != f.Rows || size != f.Size || hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {
 		return damaged(f.Name, "its checksum does not match; it has %d keys in %d bytes, and should have %d in %d", rows, size, f.Rows, f.Size)
@@ -187,7 +197,7 @@ func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 	meter := o.meter("verifying")
 	err = each(ctx, len(m.Files), min(runtime.GOMAXPROCS(0), 8), func(ctx context.Context, i int) error {
 		return m.Files[i].read(ctx, store, func(b block) error {
-			meter.add(float64(b.size)/float64(size), len(b.rows), b.encoded)
+			meter.add(float64(b.size)/float64(size), b.keys(), b.encoded)
 			return context.Cause(ctx)
 		})
 	})

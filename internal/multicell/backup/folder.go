@@ -112,7 +112,7 @@ func (d Folder) write(f *File, fill func(add func(rows []byte, n int) error) err
 	}
 	defer file.Close()
 	var contents Tally
-	if err := fill(func(rows []byte, n int) error { return contents.write(file, blockOf(rows, n), n) }); err != nil {
+	if err := fill(func(rows []byte, n int) error { return contents.write(file, blockOf(rows), n) }); err != nil {
 		return err
 	}
 	return errors.Join(contents.describe(f), file.Sync())

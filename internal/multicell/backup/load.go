@@ -116,7 +116,7 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 					return err
 				}
 			}
-			meter.add(float64(b.size)/float64(size), len(b.rows), b.encoded)
+			meter.add(float64(b.size)/float64(size), b.keys(), b.encoded)
 			return nil
 		})
 	})
@@ -188,6 +188,9 @@ func (f *loading) noteSample(table string, rows []eval.Keyed) {
 		return cmp.Compare(cmp.Or(a.Expires, math.MaxInt64), cmp.Or(b.Expires, math.MaxInt64))
 	})
 	sample := eval.Keyed{Position: row.Position, Key: bytes.Clone(row.Key), Row: eval.Row{Expires: row.Expires}}
+	if row.IsOwnID() {
+		sample.Value = bytes.Clone(row.Value)
+	}
 	f.samples[table] = append(f.samples[table], sample)
 }
 

@@ -21,6 +21,7 @@ const (
 	// A format stands for the whole folder.
 	plainFormat      = 1
 	formatWithGroups = 2
+	formatWithOwnIDs = 3
 
 	manifestFile = "manifest.json"
 	rowsFolder   = "rows"
@@ -33,6 +34,8 @@ type Manifest struct {
 	Cut    kv.Timestamp         `json:"cut"`
 	Tables []adminapi.TableSpec `json:"tables"`
 	Files  []File               `json:"files"` // They cover each table, in order.
+
+	hasOwnIDs bool // Known only while the backup is made.
 }
 
 // Time returns the cut, as the fleet's clocks had it.
@@ -87,8 +90,8 @@ func loadManifest(ctx context.Context, store Store) (*Manifest, error) {
 	var e envelope
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, &e); {
-	case e.Format < 0 || e.Format > formatWithGroups:
-		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatWithGroups).
+	case e.Format < 0 || e.Format > formatWithOwnIDs:
+		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatWithOwnIDs).
 			Advise("Use the version of cellstone that made it.")
 	case err != nil || e.Format == 0 || e.SHA256 != fmt.Sprintf("%x", sha256.Sum256(e.Content)) || json.Unmarshal(e.Content, m) != nil:
 		return nil, damaged(manifestFile, "its checksum does not match")
@@ -109,6 +112,9 @@ func storedTables(tables []adminapi.TableSpec) map[string]bool {
 
 // format returns the earliest format that can hold the backup.
 func (m *Manifest) format() int {
+	if m.hasOwnIDs {
+		return formatWithOwnIDs
+	}
 	if slices.ContainsFunc(m.Tables, func(t adminapi.TableSpec) bool { return t.Group != "" }) {
 		return formatWithGroups
 	}

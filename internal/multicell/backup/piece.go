@@ -78,7 +78,7 @@ func readPiece(ctx context.Context, f Fleet, req PieceRequest, blocks *bytes.Buf
 		if err != nil {
 			return piece, err
 		}
-		block, room := blockOf(page.Data, page.Rows), req.Size-blocks.Len()
+		block, room := blockOf(page.Data), req.Size-blocks.Len()
 		if len(block) > room-leastPadding {
 			err := piece.Tally.write(blocks, padding(room), 0)
 			return piece, err

@@ -14,7 +14,7 @@ func TestPinnedFormats(t *testing.T) {
 	f.Linef("file: %s", fileName(1))
 	golden.Sample(f, "block", golden.Full[[]eval.Keyed](), func(rows *[]eval.Keyed) []byte {
 		var file bytes.Buffer
-		if err := new(Tally).write(&file, blockOf(eval.AppendBackedUp(nil, (*rows)[0]), 1), 1); err != nil {
+		if err := new(Tally).write(&file, blockOf(eval.AppendBackedUp(nil, (*rows)[0])), 1); err != nil {
 			t.Fatal(err)
 		}
 		return file.Bytes()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -29,6 +30,12 @@ func (r *Restore) destinationsIn(l Layout) (destinations, error) {
 func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]eval.Keyed {
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
+		if row.IsOwnID() {
+			if spec, listed := to[storedTable]; listed && takesOwnIDs(spec) {
+				sorted[spec.Name] = append(sorted[spec.Name], row)
+			}
+			continue
+		}
 		var name string
 		name, row.Key = sharedtable.Unwrap(storedTable, row.Key)
 		spec, listed := to[name]
@@ -40,6 +47,13 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 		}
 	}
 	return sorted
+}
+
+// takesOwnIDs reports whether a table's records would mean after a restore what they meant before. A record does not name its
+// shared table, and an inventory is repaired to agree with its carts.
+func takesOwnIDs(spec adminapi.TableSpec) bool {
+	_, _, ofInventory := inventory.SplitTableName(spec.Name)
+	return spec.Group == "" && !ofInventory
 }
 
 // tablesIn returns the backup's tables that the fleet already stores in some table.

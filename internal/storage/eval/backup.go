@@ -24,6 +24,8 @@ type Step struct {
 	AtLeast kv.Timestamp `json:",omitempty"` // Mark and Load first raise the range's clock to this.
 	Key     []byte       `json:",omitempty"` // Read and Look start at this key of the first position.
 
+	OwnIDs bool `json:",omitempty"` // Read returns the records of callers' own IDs, in place of rows.
+
 	// SharedTables, in order, are the only tables whose rows count for Look. They are set if the range is of a group.
 	SharedTables []string `json:",omitempty"`
 
@@ -89,6 +91,7 @@ type Report struct {
 	Copied kv.Timestamp `json:",omitempty"`
 
 	HasRows bool   `json:",omitempty"` // Look.
+	OwnIDs  bool   `json:",omitempty"` // Read: the range may have some.
 	Lacks   bool   `json:",omitempty"` // Find.
 	Rows    int    `json:",omitempty"` // How many Read returns, or Load or Find has dealt with.
 	Next    *Place `json:",omitempty"` // Read has more before Last, or Look has found no row before this.
@@ -121,7 +124,15 @@ func ParseBackedUp(b []byte) (rows []Keyed, _ error) {
 	r := codec.NewReader(b)
 	for r.More() {
 		row := Keyed{Key: r.Bytes(), Row: Row{Version: kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()}}
-		if len(row.Key) == 0 || len(row.Key) > kv.MaxStoredKeySize || len(row.Value) > kv.MaxValueSize || row.Expires < 0 {
+		if row.IsOwnID() {
+			retry, err := parseOwnID(row.Value)
+			if err != nil {
+				return nil, err
+			}
+			rows = append(rows, Keyed{Position: retry.Position, Row: Row{Value: row.Value}})
+			continue
+		}
+		if len(row.Key) > kv.MaxStoredKeySize || len(row.Value) > kv.MaxValueSize || row.Expires < 0 {
 			return nil, codec.ErrMalformed
 		}
 		row.Position = keyspace.PositionOf(row.Key)
@@ -155,8 +166,11 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		if !e.Copied(min(s.At, meta.Span.Backlog.Last)) {
 			report.Verdict = Lagging
 		}
+	case s.Verb == Read && s.OwnIDs:
+		out, err = e.readOwnIDs(s, bounds, &report)
 	case s.Verb == Read:
 		out, err = e.read(s, bounds, &report)
+		report.OwnIDs = meta.Window.hasOwnIDs()
 	case s.Verb == Find:
 		err = e.findLoaded(rows, bounds, &report)
 	case s.Verb == Load && full:
@@ -220,6 +234,12 @@ func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *R
 		if e.Full() || !bounds.Contains(bounds.Table, row.Position) {
 			break
 		}
+		if row.IsOwnID() && e.isWithin(s.Fence, row) {
+			if err := e.loadOwnID(row); err != nil {
+				return err
+			}
+			continue
+		}
 		old, exists, err := e.view.row(row.Position, row.Key)
 		if err != nil {
 			return err
@@ -260,7 +280,7 @@ func (e *Evaluator) findLoaded(rows []Keyed, bounds keyspace.Bounds, report *Rep
 		if !bounds.Contains(bounds.Table, row.Position) {
 			break
 		}
-		_, exists, err := e.view.row(row.Position, row.Key)
+		exists, err := e.hasLoaded(row)
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ type recordHeader struct {
 	// The rest is only for a caller's own ID. See ownids.go.
 	expires kv.Timestamp // In the range's watched time.
 	lapses  kv.Timestamp // By Evaluator.recordDate. Folder format 8 stored none.
+	clock   kv.Timestamp // The range's, if the record was made after the cut of a running backup. See backupids.go.
 	short   bool         // The answer was shortened to fit in maxShortRecord.
 	changed bool         // The write changed a key.
 }
@@ -36,12 +37,16 @@ const (
 	recordShort
 	recordChanged
 	recordLapses
+	recordClock
 	recordFlags = 1<<iota - 1
 )
 
 const (
 	// maxShortRecord bounds a record that is kept for the whole OwnIDWindow. It has room for about 20 puts or adds.
 	maxShortRecord = 264
+
+	// maxLastingRecord also has room for its clock.
+	maxLastingRecord = maxShortRecord + 8
 
 	// recordEndsSize is what the flags and the two ends add to the record of an own ID.
 	recordEndsSize = 1 + 8 + 8
@@ -56,10 +61,13 @@ func (h recordHeader) append(b []byte) []byte {
 		return b
 	}
 	b = codec.AppendUint(b, recordExpires|codec.Flag(h.short, recordShort)|codec.Flag(h.changed, recordChanged)|
-		codec.Flag(h.lapses != 0, recordLapses))
+		codec.Flag(h.lapses != 0, recordLapses)|codec.Flag(h.clock != 0, recordClock))
 	b = codec.AppendWord(b, uint64(h.expires))
 	if h.lapses != 0 {
 		b = codec.AppendWord(b, uint64(h.lapses))
+	}
+	if h.clock != 0 {
+		b = codec.AppendWord(b, uint64(h.clock))
 	}
 	return b
 }
@@ -74,6 +82,9 @@ func splitRecord(encoded []byte) (recordHeader, *codec.Reader) {
 		h.expires = kv.Timestamp(r.Word())
 		if flags&recordLapses != 0 {
 			h.lapses = kv.Timestamp(r.Word())
+		}
+		if flags&recordClock != 0 {
+			h.clock = kv.Timestamp(r.Word())
 		}
 	}
 	return h, r

@@ -182,7 +182,7 @@ func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerp
 		e.keep(Retry{Position: p, ID: id, Record: encoded})
 		encoded = rec.shortened()
 	}
-	e.keep(Retry{Position: p, ID: id, Record: encoded, Lasting: true})
+	e.keep(Retry{Position: p, ID: id, Record: e.markedForCut(encoded), Lasting: true})
 }
 
 func (e *Evaluator) keep(retry Retry) {

@@ -30,7 +30,7 @@ const (
 	MaxEntrySize = maxHeaderSize + maxBatchContents
 
 	// The last term is what a caller's own ID adds: the ends of its record, and a short record beside a large one.
-	maxBatchContents = BatchSize + kv.MaxWriteSize + (recordEndsSize + maxShortRecord + retryOverhead)
+	maxBatchContents = BatchSize + kv.MaxWriteSize + (recordEndsSize + maxLastingRecord + retryOverhead)
 )
 
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the

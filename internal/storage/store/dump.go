@@ -39,6 +39,22 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 	return next, err
 }
 
+// LastingRetries implements eval.Reader.
+func (s *Store) LastingRetries(bounds keyspace.Bounds, place []byte, size int) (_ []eval.Retry, next []byte, err error) {
+	d := dump{store: s, into: new(eval.Effects), room: size}
+	err = s.Settle(bounds) // Only the tree has records in order.
+	for slot := eval.Slots; slot < eval.AllSlots && next == nil && err == nil; slot++ {
+		e := extentOf(retrySection(slot), bounds)
+		if bytes.Compare(e.start, place) < 0 {
+			e.start = place
+		}
+		if bytes.Compare(e.start, e.end) < 0 {
+			next, err = d.pairs(s.pairs(e))
+		}
+	}
+	return d.into.Retries, next, err
+}
+
 // PlaceOf implements eval.Reader.
 func (*Store) PlaceOf(table keyspace.TableID, p keyspace.Position, key []byte) []byte {
 	return dataKey(nil, sectionRows, table, p, key)

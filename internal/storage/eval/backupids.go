@@ -1,0 +1,79 @@
+package eval
+
+import (
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// A backup holds the lasting records of callers' own IDs, so that a restored fleet answers a repeat of a write that it has. It
+// must hold no record from beyond its cut, which would swallow the retry of a write that it lacks. So a record that is made while
+// a cut has passed notes the range's clock. See journal/6011-own-ids-in-backups.md.
+//
+// In a backup, a record is a row with no key. Its value is the Retry, with its ends as a stream has them.
+
+// IsOwnID reports whether a row of a backup stands for the record of a caller's own ID.
+func (k Keyed) IsOwnID() bool { return len(k.Key) == 0 }
+
+// parseOwnID refuses any record that no range could have made.
+func parseOwnID(value []byte) (Retry, error) {
+	r := codec.NewReader(value)
+	retry := ReadRetry(r)
+	retry.Lasting = true
+	rec, err := parseRecord(retry.Record)
+	if err != nil || r.Finish() != nil || retry.ID.IsZero() || retry.ID.Dated() || rec.expires == 0 || len(retry.Record) > maxLastingRecord {
+		return retry, codec.ErrMalformed
+	}
+	return retry, nil
+}
+
+// markedForCut returns a lasting record as it must be stored.
+func (e *Evaluator) markedForCut(encoded []byte) []byte {
+	meta := &e.batch.Meta
+	if cut := meta.Span.Cut.At; cut == 0 || meta.Clock <= cut {
+		return encoded
+	}
+	h, answer := splitRecord(encoded)
+	h.clock = meta.Clock
+	return append(h.append(nil), answer.Rest()...)
+}
+
+// readOwnIDs returns a page of the records that the range had at a cut. The step's key is a place in the store.
+func (e *Evaluator) readOwnIDs(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, _ error) {
+	if report.Verdict = e.passedCut(s); report.Verdict != Done || !e.batch.Meta.Window.hasOwnIDs() {
+		return nil, nil
+	}
+	retries, next, err := e.view.reader.LastingRetries(bounds, s.Key, pageSize)
+	for _, retry := range retries {
+		if h, _ := splitRecord(retry.Record); h.clock <= s.At && !e.hasExpired(h) {
+			retry = e.shiftIntoStream(s.Now).apply(retry)
+			rows = AppendBackedUp(rows, Keyed{Row: Row{Value: AppendRetry(nil, &retry)}})
+		}
+	}
+	if next != nil {
+		report.Next = &Place{Position: bounds.First, Key: next}
+	}
+	return rows, err
+}
+
+// loadOwnID stores a record from a backup, unless a client has used its ID for another request here. A repeat stores it again,
+// so that all the records of one step are in one entry, and a single sample shows whether they have been lost.
+func (e *Evaluator) loadOwnID(row Keyed) error {
+	retry, _ := parseOwnID(row.Value) // ParseBackedUp has checked it.
+	loaded, _ := splitRecord(retry.Record)
+	present, found, err := e.findRecord(retry.Position, retry.ID)
+	if err == nil && (!found || present.print == loaded.print) {
+		e.keep(e.shiftOutOfStream().apply(retry))
+	}
+	return err
+}
+
+// hasLoaded reports whether the range has a backup's key or own ID, even if that has expired.
+func (e *Evaluator) hasLoaded(row Keyed) (found bool, err error) {
+	if row.IsOwnID() {
+		retry, _ := parseOwnID(row.Value)
+		_, found, err = e.view.retry(retry.Position, retry.ID)
+	} else {
+		_, found, err = e.view.row(row.Position, row.Key)
+	}
+	return found, err
+}

@@ -1,0 +1,135 @@
+package eval_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+func take(id string) kv.Command {
+	return withOwnID(id, kv.Op{Kind: kv.Add, Key: []byte("{t}stock"), By: -1})
+}
+
+// backUpAround returns the rows and then the own IDs of a backup, whose cut has passed when something happens.
+func (r *rig) backUpAround(id uint64, happen func()) (all []eval.Keyed) {
+	r.wait(time.Second)
+	at := r.now.Wall.Add(time.Second)
+	r.expect(eval.Done, eval.Step{Verb: eval.Mark, Backup: id, At: at})
+	r.wait(2 * time.Second)
+	r.catchUp()
+	happen()
+	r.step(eval.Step{Verb: eval.Await, Backup: id, At: at})
+	r.catchUp()
+	for _, ownIDs := range []bool{false, true} {
+		for s := (eval.Step{Verb: eval.Read, Backup: id, At: at, OwnIDs: ownIDs}); ; {
+			report, rows := r.step(s)
+			if all = append(all, rows...); report.Verdict != eval.Done {
+				r.t.Fatalf("a read got %+v", report)
+			}
+			if report.Next == nil {
+				break
+			}
+			s.Bounds.First, s.Key = report.Next.Position, report.Next.Key
+		}
+	}
+	r.step(eval.Step{Verb: eval.Release, Backup: id})
+	r.catchUp()
+	return all
+}
+
+func restoredFrom(t *testing.T, source *rig, backup []eval.Keyed) *rig {
+	r := newRig(t)
+	t.Cleanup(r.close)
+	r.now.Wall = source.now.Wall
+	for len(backup) > 0 {
+		report, _ := r.step(eval.Step{Verb: eval.Load}, backup...)
+		r.catchUp()
+		backup = backup[report.Rows:]
+	}
+	return r
+}
+
+func TestARestoreAppliesEachOwnIDOnceOnEitherSideOfTheCut(t *testing.T) {
+	source := newRig(t)
+	defer source.close()
+	source.answer(take("before"))
+	first := source.backUpAround(1, func() { source.answer(take("during")) })
+	second := source.backUpAround(2, func() {})
+
+	r := restoredFrom(t, source, first)
+	expectStock(t, r.answer(take("before")), "-1", true)
+	expectStock(t, r.answer(take("during")), "-2", false)
+	expectStock(t, restoredFrom(t, source, second).answer(take("during")), "-2", true)
+}
+
+func TestARestoredOwnIDEndsWhenItWouldHave(t *testing.T) {
+	source := newRig(t)
+	defer source.close()
+	source.answer(take("expired"))
+	source.idle(4 * time.Hour)
+	source.answer(take("live"))
+	source.idle(10 * time.Hour)
+	r := restoredFrom(t, source, source.backUpAround(1, func() {}))
+	expectStock(t, r.answer(take("expired")), "-3", false)
+	r.idle(2 * time.Hour)
+	expectStock(t, r.answer(take("live")), "-2", true)
+	r.idle(2 * time.Hour)
+	expectStock(t, r.answer(take("live")), "-4", false)
+}
+
+func TestABackupHasTheOwnIDsOfEverySlotAndPage(t *testing.T) {
+	const ids = 15_000
+	source := newRig(t)
+	defer source.close()
+	for part := range slices.Chunk(make([]kv.Command, ids), 1000) {
+		for i := range part {
+			part[i] = take(fmt.Sprint(source.now.Wall, "-", i))
+		}
+		source.run(part...)
+		source.catchUp()
+		source.idle(40 * time.Minute)
+	}
+	backup := source.backUpAround(1, func() {})
+	slices.SortFunc(backup, func(a, b eval.Keyed) int { return bytes.Compare(a.Value, b.Value) })
+	distinct := slices.CompactFunc(slices.Clone(backup), func(a, b eval.Keyed) bool { return bytes.Equal(a.Value, b.Value) })
+	if len(backup) != ids+1 || len(distinct) != ids+1 {
+		t.Errorf("the backup has %d rows and IDs, of which %d differ", len(backup), len(distinct))
+	}
+}
+
+func TestARestoreFindsThatItsOwnIDsAreLostAndSparesAClients(t *testing.T) {
+	source := newRig(t)
+	defer source.close()
+	source.answer(take("id"))
+	id := source.backUpAround(1, func() {})[1]
+	r := restoredFrom(t, source, nil)
+	if report, _ := r.step(eval.Step{Verb: eval.Find}, id); !report.Lacks {
+		t.Error("an ID that was never loaded is found")
+	}
+	other := withOwnID("id", put("{t}other", "v"))
+	first := r.answer(other)
+	r.step(eval.Step{Verb: eval.Load}, id)
+	r.catchUp()
+	expectFirstAnswer(t, r.answer(other), first)
+	if report, _ := r.step(eval.Step{Verb: eval.Find}, id); report.Lacks {
+		t.Error("the restore would load it for ever")
+	}
+}
+
+func TestADamagedOwnIDIsRefused(t *testing.T) {
+	source := newRig(t)
+	defer source.close()
+	source.answer(take("id"))
+	id := source.backUpAround(1, func() {})[1]
+	for size := range id.Value {
+		cut := eval.Keyed{Row: eval.Row{Value: id.Value[:size]}}
+		if _, err := eval.ParseBackedUp(eval.AppendBackedUp(nil, cut)); err == nil {
+			t.Errorf("the first %d bytes pass for the whole", size)
+		}
+	}
+}
