@@ -66,3 +66,8 @@ A short node collects its retry files every five seconds, and empties sparse one
 - A note that an id is absent lasts only until the next commit. The event loop then repeats those reads under the store's lock.
 - Compacting a slot once it has closed gave 3.1 reads for a new id in the trial, and is not done.
 - The filters of own ids come before those of rows, so a node with many ids reads the rows' filters from the disk too.
+- **A stall with own ids has no known cause yet.** On three quiet nodes at 60,000 writes a second for 20 s, the longest was 55 to 161 ms in six runs of six. 8defe093 had 12 to 27, and 3d686ac4 22 to 29.
+  These suspects come from reading, and none has been tested. An execution trace of such a run would tell them apart.
+  - A spill is now one batch for all replicas, and own ids put a key in it for every write. 8defe093 had those keys, but in a batch for each replica, and 3d686ac4 had the one batch without them.
+    The memtable then turns over sooner, and a new one holds up reads for tens of milliseconds ([671](671-what-held-up-a-connection.md)). Try several batches after the retry file is finished.
+  - After each commit, the event loop asks the filters again for every id in flight, and may read the disk. A table that has been listed but not yet located makes it read the table's whole index, in `readPlace`, under the store's lock.
