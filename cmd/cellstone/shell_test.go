@@ -60,7 +60,7 @@ func (sh shell) subtest(name string, test func(shell)) {
 func (sh shell) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(fleettest.Binary(sh.t), args...)
 	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
-	cmd.Env = slices.Concat(inherited, []string{"CELLSTONE_DIR=" + sh.dir, "CELLSTONE_UNFINISHED=1"}, sh.env)
+	cmd.Env = slices.Concat(inherited, []string{"CELLSTONE_DIR=" + sh.dir}, sh.env)
 	cmd.Stdin = strings.NewReader(sh.stdin)
 	return cmd
 }

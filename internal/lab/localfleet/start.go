@@ -121,9 +121,7 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 // environment drops the caller's own settings, which would configure the nodes
 // by accident. The secrets go here because arguments are public.
 func environment(s *state, cell string) []string {
-	env := slices.DeleteFunc(os.Environ(), func(v string) bool {
-		return strings.HasPrefix(v, "CELLSTONE_") && v != "CELLSTONE_UNFINISHED=1" // That one is meant for the nodes too.
-	})
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
 	if cores := s.Cores[cell]; cores != nil {
 		env = append(env, fmt.Sprint("GOMAXPROCS=", max(threadsEach(len(cores), s.Shape.Nodes), 2))) // As Go does under a quota.
 	} else if os.Getenv("GOMAXPROCS") == "" {

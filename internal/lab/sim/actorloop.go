@@ -51,7 +51,6 @@ func newActorLoop(p *process, config *multiraft.Config) *actorLoop {
 		CellTime:         &p.cellTime,
 		SavedMap:         p.machine.drive.fleetMap,
 		Headroom:         d.headroom,
-		Unfinished:       true,
 	}
 	hurry := func() { d.post(func() { d.actorHost.Hurry(nil) }) }
 	d.actorHost, d.receivers = actorhost.New(actors), actorhost.NewReceivers(actors, hurry)

@@ -40,7 +40,7 @@ type draft struct {
 	pace Pace
 	rand *rand.Rand
 
-	jobs, unfinished bool // See Config.
+	jobs bool // See Config.
 
 	changed bool
 	events  []event // For the log, once the draft is stored.

@@ -86,9 +86,6 @@ type Config struct {
 	// Headroom is for the directory. See directory.Config.
 	Headroom func(done func([]adminapi.Forecast))
 
-	// Unfinished opens the features that have a known loss or wrong answer. See journal/6100.
-	Unfinished bool
-
 	World  actor.World
 	Node   Node
 	Jobs   *Jobs // Nil in a fleet that runs none.

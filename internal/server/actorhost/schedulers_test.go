@@ -13,7 +13,7 @@ import (
 func TestASchedulerInAFleetIsGivenEveryFieldOfItsConfig(t *testing.T) {
 	s := &Schedulers{}
 	s.config = Config{
-		Cell: "east-1", Region: "east", Rand: new(rand.Rand), Logger: slog.Default(), Unfinished: true,
+		Cell: "east-1", Region: "east", Rand: new(rand.Rand), Logger: slog.Default(),
 		Jobs: &Jobs{Cell: struct{ scheduler.Cell }{}, Revocations: func(string) int { return 0 }},
 	}
 	for field, value := range reflect.ValueOf(s.schedulerConfig(true)).Fields() {

@@ -69,9 +69,6 @@ type Config struct {
 	// ShutOutCell ends the certificates of a cell's nodes. It may be nil.
 	ShutOutCell func(ctx context.Context, cellID string)
 
-	// Unfinished opens the features that have a known loss or wrong answer. See journal/6100.
-	Unfinished bool
-
 	Dial  wire.DialFunc
 	Token string
 

@@ -33,7 +33,7 @@ func configOf(name, dir string, join ...string) node.Config {
 		Name: name, Domain: "rack-" + name, DataDir: dir, Listen: "127.0.0.1:0", Join: join,
 		Access: credentials.Settings{Insecure: true, AdminToken: token, NodeSecret: nodeSecret},
 		Logger: slog.New(slog.DiscardHandler), CacheSize: 8 << 20, MemTableSize: 1 << 20, MinFreeSpace: 1, StopTimeout: time.Millisecond,
-		Policy: placement.Policy{RangesPerNode: 2}, Unfinished: true,
+		Policy: placement.Policy{RangesPerNode: 2},
 	}
 }
 

@@ -68,9 +68,6 @@ type Config struct {
 	// fills its cores at any load: see journal/3300-paced-rounds.md. Turn it on where latency matters and cores are spare.
 	NoPacedRounds bool
 
-	// Unfinished opens the features that have a known loss or wrong answer. It is for tests. See journal/6100.
-	Unfinished bool
-
 	Access credentials.Settings
 	Policy placement.Policy
 	Tasks  runner.Settings

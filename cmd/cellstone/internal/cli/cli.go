@@ -33,8 +33,6 @@ type app struct {
 	token   string
 	dir     string
 
-	unfinished bool // Opens the features that have a known loss or wrong answer. It is for tests. See journal/6100.
-
 	stdin  io.Reader
 	stdout *checkedWriter
 	stderr io.Writer
@@ -146,7 +144,6 @@ func (a *app) configure(cmd *cobra.Command, _ []string) error {
 		a.token = os.Getenv("CELLSTONE_TOKEN")
 	}
 	a.dir = cmp.Or(a.dir, os.Getenv("CELLSTONE_DIR"), defaultDir)
-	a.unfinished = os.Getenv("CELLSTONE_UNFINISHED") == "1"
 	a.parsed = true
 	return cmp.Or(checkPathFlags(cmd.Flags()), checkLocalFolder("CELLSTONE_DIR", a.dir))
 }

@@ -54,7 +54,7 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 		}
 		if err == nil {
 			cfg.Access.AdminToken = a.token
-			cfg.ExitHelper, cfg.Unfinished = true, a.unfinished
+			cfg.ExitHelper = true
 			node.EnsureThreads()
 			cfg.TuneCollector()
 			err = node.Run(cmd.Context(), cfg)

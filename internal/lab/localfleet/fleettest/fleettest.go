@@ -39,7 +39,6 @@ func Main(m *testing.M) {
 	os.Chmod(dir, 0o755) // Tasks run the program too, and as another user if we are root.
 	// By default a program with the race detector sleeps for a second as it exits.
 	os.Setenv("GORACE", "atexit_sleep_ms=0")
-	os.Setenv("CELLSTONE_UNFINISHED", "1") // The features that are closed to users are tested all the same.
 	m.Run()
 }
 
