@@ -846,3 +846,27 @@ These entries are about the tests and the costs.
 | [5808](5808-a-pull-hid-a-clock-from-a-write.md) | A pull hid a client's clock from its write |
 | [5809](5809-an-intact-standby-of-jobs-seemed-older.md) | An intact standby of jobs seemed older than its home |
 | [5810](5810-advice-that-did-not-end-the-wait-for-jobs.md) | Advice that did not end the wait for a kept copy of jobs |
+
+## After the release of `8defe093`
+
+From 6000 come the last known losses, and from 6100 the return of the work of `3d686ac4`. 6110 replaces 3840.
+
+| Entry | Subject |
+| --- | --- |
+| [6000](6000-what-the-random-search-of-recoveries-could-not-see.md) | What the random search of recoveries could not see |
+| [6001](6001-status-named-a-vouch-that-opened-nothing.md) | Status named a vouch that opened nothing |
+| [6010](6010-a-log-of-deletes.md) | A log of deletes that no overflow trims |
+| [6011](6011-own-ids-in-backups.md) | Callers' own ids in backups |
+| [6020](6020-only-watched-time-frees-an-id.md) | Only watched time frees a caller's own request id (losses-1, losses-4) |
+| [6021](6021-doubt-time-that-nobody-watched.md) | Doubt time that nobody watched (records-27) |
+| [6030](6030-a-standby-that-may-have-gone-back.md) | A standby that may have gone back |
+| [6031](6031-a-copy-is-freed-only-on-proof.md) | A copy is freed only on proof |
+| [6100](6100-one-product-again.md) | One product again |
+| [6110](6110-own-ids-stay-in-pebble.md) | Callers' own ids stay in Pebble, and retry files take dated ids only |
+| [6111](6111-a-cancel-is-as-safe-as-its-order.md) | A cancel is as safe as its order, and a replay writes each cart once |
+| [6120](6120-evaluation-and-the-client-in-the-merge.md) | 6120. Evaluation and the client in the merge |
+| [6121](6121-what-a-feed-a-cursor-and-a-file-mean.md) | 6121. What a feed, a cursor and a file mean |
+| [6130](6130-the-node-and-replication-of-two-lines.md) | The node and replication of two lines |
+| [6140](6140-the-fleet-in-the-merge.md) | 6140. The directory, span managers and streams in the merge |
+| [6150](6150-control-jobs-and-backups-in-the-merge.md) | Control, jobs and backups in the merge |
+| [6151](6151-one-tree-for-each-image.md) | One tree for each image |
