@@ -11,7 +11,7 @@ Reverting that gave conflicts in 199 files. Two readings of both trees also list
 | --- | --- |
 | One feature at a time | The map's deltas, the backfill and the stored formats depend on each other, so each step would need a migration. |
 | Carry the fixes over to 3d686ac4 | The same work, but a fix that was missed would vanish with its test. In a revert, the test stays and fails. |
-| **One revert, committed with its conflict marks** | Five parts were resolved side by side, and each choice has a diff. The price is about 40 commits that do not build, which `git bisect` must skip. |
+| **One revert, committed with its conflict marks** | Five parts were resolved side by side, and each choice has a diff. The price is about 45 commits that do not build, which `git bisect` must skip. |
 
 Each part has an entry: [the store](6110-own-ids-stay-in-pebble.md), [evaluation and the client](6120-evaluation-and-the-client-in-the-merge.md), [the node](6130-the-node-and-replication-of-two-lines.md),
 [the fleet](6140-the-fleet-in-the-merge.md), and [control, jobs and backups](6150-control-jobs-and-backups-in-the-merge.md). Merges of ranges, the files for own ids, and copies with two voters were deleted.
