@@ -100,12 +100,15 @@ func (r *Running) restart(ctx context.Context) error {
 }
 
 // Finish kills all nodes and makes the checks again, because what an upgrade has carried over must also have been stored.
-// It then lets a day pass.
+// It then lets a day pass, with the nodes stopped, since running ones would doubt such a step of their clocks.
 func (r *Running) Finish(ctx context.Context) error {
 	if err := r.restart(ctx); err != nil {
 		return fmt.Errorf("after a second start: %w", err)
 	}
-	if err := r.Fleet.SetClock(r.Offset+24*time.Hour, r.nodes...); err != nil {
+	if len(r.fixture.Expired) == 0 {
+		return nil
+	}
+	if err := errors.Join(r.Fleet.Kill(r.nodes...), r.Fleet.SetClock(r.Offset+24*time.Hour, r.nodes...), r.Fleet.Restart(r.nodes...)); err != nil {
 		return err
 	}
 	return r.shell.Check(ctx, r.fixture.Expired)
