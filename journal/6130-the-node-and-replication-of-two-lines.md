@@ -20,13 +20,14 @@ an interrupted attempt, and then a final error. We mark the position in the sock
 
 ## Copies in pieces had never met a trust
 
-No simulation played both. We played the stories of trusts with every copy in pieces, on four seeds each. Two of the 36 that finished failed.
+No simulation played both. We played the stories of trusts with every copy in pieces, on four seeds each. Of 69, 65 passed, one did not finish, and three failed.
 
 One was a bug. A node keeps a frozen replica for a minute, even after it has left the range. A leader offered any frozen replica whose index was at least that of its term's first entry, which shows the term only within one history.
 After a trust, a former member led the range and offered rows of the history that had been given up. The receiver installed them, was erased as diverged, and then got no offer at all. An offer now needs the leader's own term,
 and a receiver drops an assembly for an offer from after a trust. We did not also forget frozen replicas at every erasure: a node that has just left a range is a good source for its successor.
 
-The other is a race that has nothing to do with pieces, by its trace. A voter missed an adopted learner's announcements for 140 ms, and the controller stopped it first. It saved its checkpoint, so it is safe, and we left it.
+The second is a race that has nothing to do with pieces, by its trace. A voter missed an adopted learner's announcements for 140 ms, and the controller stopped it first. It saved its checkpoint, so it is safe, and we left it.
+In the third, the checker compared an adopted copy with a later trust's history at the same index, which the freeze entry had made coincide. Both replicas of the adopted history had saved checkpoints. We read only its trace.
 
 ## Paced rounds stay
 
@@ -43,6 +44,19 @@ RFC 8020 lets a resolver take `NXDOMAIN` for `eu.job` to mean that `shop.eu.job`
 | List every job on a miss | No. DNS has no tokens, and a list is large. |
 | Let each scheduler ignore case by itself | No. Two cells could answer for `shop` and `Shop`, and mix their tasks. |
 | **On a miss, ask every scheduler for the name's kin** | Chosen. It is one more call for each unknown name, and those are limited to 50 a second. |
+
+## A check of request ids
+
+The client of 8defe093 added to counters with own and dated ids, and repeated earlier requests at random. The fleet began on 8defe093, and was upgraded under load. Four times, a node was then wiped,
+the whole cell was killed, and a node was paused. Every repeat had to get its first answer, or for an expired dated id, an error. Every counter had to equal its number of requests.
+
+| Run | Requests | Repeats with the first answer | Expired, and not applied | Wrong |
+| --- | --- | --- | --- | --- |
+| Ranges of 57 MiB, and a split | 125,429 | 233,278 | 16,904 | 0 |
+| Small values, with up to 55 retry files | 680,927 | 1,184,440 | 173,561 | 0 |
+| Three cells, and a drain | 78,629 | 138,182 | 18,771 | 0 |
+
+The first run made no retry file, which is why there was a second. A kill loses no unsynced write, so this is not a test of power cuts.
 
 ## What remains
 
