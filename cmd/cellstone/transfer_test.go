@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/cellstone/cellstone/client"
@@ -188,17 +187,31 @@ func TestWorkOfManyRequestsStaysWithItsTable(t *testing.T) {
 			sh.run("changes", "--after", feedCursor, "--table=prices").fails(2, "cursor_too_old")
 
 			work.Rate = 1 // Its pages are a second apart.
-			mustFail("an export", work.Export(t.Context(), "", onFirstRow{rowfile.JSONLines.NewWriter(io.Discard), sync.OnceFunc(replace)}))
+			file, exported := heldWriter{rowfile.JSONLines.NewWriter(io.Discard), make(chan struct{}, 1), make(chan struct{})}, make(chan error, 1)
+			go func() { exported <- work.Export(t.Context(), "", file) }()
+			select {
+			case err := <-exported:
+				t.Fatalf("the export wrote no row, and ended with %v", err)
+			case <-file.reached:
+			}
+			replace()
+			close(file.released)
+			mustFail("an export", <-exported)
 		})
 	}
 }
 
-type onFirstRow struct {
+// A heldWriter writes no row until it is released.
+type heldWriter struct {
 	rowfile.Writer
-	do func()
+	reached, released chan struct{}
 }
 
-func (w onFirstRow) Write(row rowfile.Row) error {
-	w.do()
+func (w heldWriter) Write(row rowfile.Row) error {
+	select {
+	case w.reached <- struct{}{}:
+	default:
+	}
+	<-w.released
 	return w.Writer.Write(row)
 }
