@@ -95,6 +95,38 @@ func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary 
 	return sum
 }
 
+// isOldShardHome reports whether a copy is one from which a shard may be reopened. Its marks outlive its epoch, since
+// nothing else shows that it still has its last writes.
+func (e *Manager) isOldShardHome(s fleet.Span, r fleet.RetiredCopy) bool {
+	table, _ := e.fleet.Table(s.Table)
+	return table.Shards > 0 && r.Failover != 0 && r.Cell == e.config.Name
+}
+
+// markOldShardHome covers the writes that such a copy took while it was cut off from the directory.
+func (e *Manager) markOldShardHome(s fleet.Span, c fleet.Copy, sum *copySummary) {
+	i := slices.IndexFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == c && e.isOldShardHome(s, r) })
+	if i < 0 || sum.ranges != 1 {
+		return
+	}
+	last := fleet.Mark{Bounds: s.Bounds(c), Version: sum.lastWrite, Epoch: s.RetiredCopies[i].Epoch}
+	if !slices.ContainsFunc(marksWithin(e.marks.all, last.Bounds), func(m fleet.Mark) bool { return m.Version >= last.Version }) {
+		e.marks.all = append(e.marks.all, last)
+	}
+}
+
+// dropOutdatedMarks keeps those of the cell's present homes, and of its shards' old ones.
+func (e *Manager) dropOutdatedMarks() {
+	homes := e.homes()
+	for _, s := range e.spans {
+		for _, r := range s.RetiredCopies {
+			if e.isOldShardHome(s, r) {
+				homes = append(homes, fleet.Span{First: s.First, Last: s.Last, Home: r.Copy, Epoch: r.Epoch})
+			}
+		}
+	}
+	e.marks.all = slices.DeleteFunc(e.marks.all, func(mark fleet.Mark) bool { return !slices.ContainsFunc(homes, mark.IsOf) })
+}
+
 // markEvery returns the pause between two assignments of a home. The writes of that time can be lost unnoticed.
 func (e *Manager) markEvery(s fleet.Span) time.Duration {
 	if table, _ := e.fleet.Table(s.Table); table.Shards > 0 {
@@ -103,13 +135,12 @@ func (e *Manager) markEvery(s fleet.Span) time.Duration {
 	return min(max(fleet.RenewEvery, time.Duration(len(e.config.Cell.CellMap().Ranges))*timePerMark), reassignEvery)
 }
 
-// keepStoringMarks gives the directory the marks of the cell's present homes whenever they have changed, or it may have lost them.
+// keepStoringMarks gives the directory the cell's marks whenever they have changed, or it may have lost them.
 func (e *Manager) keepStoringMarks(t *actor.Task) {
 	var stored []byte
 	var era fleet.Era
 	for ; ; t.Sleep(fleet.RenewEvery / 2) {
-		homes := e.homes()
-		e.marks.all = slices.DeleteFunc(e.marks.all, func(mark fleet.Mark) bool { return !slices.ContainsFunc(homes, mark.IsOf) })
+		e.dropOutdatedMarks()
 		next, nextEra := fleet.CellMarks{Cell: e.config.Name, Encoded: fleet.EncodeMarks(e.marks.all)}, e.fleet.Era
 		if !e.marks.fetched || len(e.marks.all) == 0 || nextEra == era && bytes.Equal(next.Encoded, stored) {
 			continue

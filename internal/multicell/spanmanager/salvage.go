@@ -147,6 +147,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 func (e *Manager) readRetired(t *actor.Task, w retiredPart, place []byte) (answer eval.Salvaged, uncertain bool, _ error) {
 	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: place, NewHome: w.NewHome.Table}
 	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.Doubted || w.newHomeMayLackEarlierEpochs()
+	req.Marks = marksWithin(e.marks.all, w.bounds)
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return answer, false, w.errNotRetired()

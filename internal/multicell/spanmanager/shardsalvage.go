@@ -18,6 +18,9 @@ func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (pa
 	if i < 0 || !parts[i].CutKnown {
 		return page, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s does not know yet which of its writes were dropped", e.config.Name)
 	}
+	if !e.marks.fetched { // A home opens without them, but it can still close when they come. A shard could not.
+		return page, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s has yet to hear from the directory whether its disks are old", e.config.Name)
+	}
 	w := parts[i]
 	w.bounds.First, w.bounds.Last = req.Position, req.Position
 	answer, uncertain, err := e.readRetired(t, w, req.Place)

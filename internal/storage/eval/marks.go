@@ -47,12 +47,16 @@ func (e *Evaluator) ownMark() fleet.Mark {
 	return fleet.Mark{Bounds: e.bounds, Version: span.LastWrite, Epoch: span.Role.Epoch, TrustEpoch: e.trustEpoch}
 }
 
+func (e *Evaluator) isBelow(m fleet.Mark) bool {
+	return m.Bounds.Overlaps(e.bounds) && m.Version > e.batch.Meta.Span.LastWrite
+}
+
 // checkMarks closes a home that has lost a write.
 func (e *Evaluator) checkMarks(marks []fleet.Mark) {
 	span := &e.batch.Meta.Span
 	for _, m := range marks {
 		switch {
-		case span.BelowMark || m.Epoch != span.Role.Epoch || !m.Bounds.Overlaps(e.bounds) || m.Version <= span.LastWrite:
+		case span.BelowMark || m.Epoch != span.Role.Epoch || !e.isBelow(m):
 		case m.TrustEpoch < e.trustEpoch:
 			e.gate.trustedBelowMark = true
 		default:

@@ -21,6 +21,8 @@ type Salvage struct {
 	Place           []byte // From the last page.
 
 	NewHome keyspace.TableID `json:"NewHome,omitempty"` // The follower that reported the cut, if a failover promoted one.
+
+	Marks []fleet.Mark `json:"Marks,omitempty"` // Of the range as a home.
 }
 
 // Salvaged answers a Salvage. Its writes lack their table's name and epoch.
@@ -88,6 +90,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if f := span.Backlog.follower(s.NewHome); s.NewHome != 0 && f != nil {
 		answer.WentBack = span.BelowMark || f.Ahead || f.Sent < s.Cut
 	}
+	answer.WentBack = answer.WentBack || slices.ContainsFunc(s.Marks, e.isBelow)
 	trimmedBeyondCut := min(span.Backlog.Floor, span.Backlog.Last) > cut
 	answer.LacksDeletes = trimmedBeyondCut && !span.DeleteLog.covers(cut) || misdirected || s.Ahead || s.Whole
 	place := codec.NewReader(s.Place)
