@@ -126,6 +126,8 @@ type assessment struct {
 	adminapi.Failover
 	promoted  []fleet.Span
 	unaudited []fleet.SpanID // See awaitAudits.
+
+	gapped, unverified []fleet.SpanID // Those for whose sake a stream says so.
 }
 
 // assess checks a failover against its terms, given fresh word from the standbys.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -43,11 +44,27 @@ func (a *assessment) noteUnverified(sightingOf func(fleet.Span) (sighting, bool)
 		return ok && seen.mayHaveGoneBack(s)
 	}
 	return a.reviseStreams(unverified, func(st *adminapi.StreamStatus, s fleet.Span) {
+		a.unverified = append(a.unverified, s.ID)
 		seen, _ := sightingOf(s)
 		if markUnverified(st, seen, s); st.CutOff.IsZero() {
 			st.Lag = nil
 		}
 	})
+}
+
+// accepted returns what the operator has accepted of a promoted standby, and what its new home is therefore not held to.
+// That is all that was said of its stream. But an inventory's units balance whatever the figures say, so no other span's loss
+// excuses one of its own. See journal/6141-an-inventory-that-goes-back-around-its-failover.md.
+func (a assessment) accepted(s fleet.Span) (gap, unverified bool) {
+	if _, _, ofInventory := inventory.SplitTableName(s.Table); ofInventory {
+		return slices.Contains(a.gapped, s.ID), slices.Contains(a.unverified, s.ID)
+	}
+	for _, st := range a.Streams {
+		if carries(st, s) {
+			gap, unverified = gap || st.Damaged, unverified || st.Unverified
+		}
+	}
+	return gap, unverified
 }
 
 // statusOfStreams is describeStreams for a status.
