@@ -104,7 +104,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
 		report.Lag, report.Marks = r.lag(t), done.Marks
 		report.Advancing = r.advancing(t)
-		report.Buffered = r.buffered()
+		report.Buffered = r.mostBuffered()
 		report.WentBack = len(r.losses) > 0
 		report.Comparing = r.comparing()
 		for _, p := range done.Members {

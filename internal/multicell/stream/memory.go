@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -200,9 +201,32 @@ func (r *receiver) buffered() (size int) {
 		for _, f := range m.feeds {
 			size += f.size
 		}
-		for _, p := range m.partitions {
-			size += p.buffered
+	}
+	return size
+}
+
+// buffered adds up what a stream's receiver and its workers have buffered on this node.
+func (d *ReceiverSet) buffered(id fleet.StreamID) (size int) {
+	if p := d.posts[id]; p != nil {
+		if r, running := p.Agent(); running {
+			size = r.buffered()
+		}
+	}
+	for _, w := range d.workers {
+		if w.receiver.id == id {
+			size += w.buffered()
 		}
 	}
 	return size
+}
+
+// mostBuffered returns the most that the stream has buffered on any one node, since the limit is each node's.
+func (r *receiver) mostBuffered() int {
+	most := r.receiverSet.buffered(r.id)
+	for _, m := range r.members {
+		for _, p := range m.partitions {
+			most = max(most, p.buffered)
+		}
+	}
+	return most
 }

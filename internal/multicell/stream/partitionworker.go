@@ -101,7 +101,7 @@ type workerNews struct {
 	Need     kv.Timestamp   `json:"need"`
 	Highest  kv.Timestamp   `json:"highest"`
 	EpochSum fleet.EpochSum `json:"epoch_sum"`
-	Buffered int            `json:"buffered,omitempty"`
+	Buffered int            `json:"buffered,omitempty"` // Of the whole stream, on this node.
 	Ranges   int            `json:"ranges"`
 
 	// These count the bytes since the last poll, before and after they were inflated.
@@ -210,7 +210,7 @@ func (w *worker) describe(t *actor.Task, news *workerNews) {
 		news.Closed = fit(w.members, closed, w.segmentLimit())
 	}
 	w.unfit = w.unfit || w.homeWaits || w.mustSpill() || w.linkIsNarrow(t.Now())
-	news.Buffered = w.buffered()
+	news.Buffered = w.receiverSet.buffered(w.receiver.id)
 	news.Losses, news.Broken, news.Unfit = w.losses, w.broken, w.unfit
 }
 
