@@ -79,11 +79,11 @@ Marks miss the last two seconds, so old disks could have opened with no person i
 
 ## What remains
 
-- For inventories, at the time of the merge:
+- For inventories, at the time of the merge (journal 6141 fixes the first two):
   - A shard reopens by itself if its old home's disks are from after the cut, before the dropped orders, and are put back after the failover.
   - If a failover accepts a gap in a stream of data, the shards and stock that go to the same cell are not held to their stated watermark either.
   - `shardwrites.go` is nearly covered by marks. It still sees about one second more.
 - The warning about homes that stay closed after an ordered failover has no test.
 - If an operator vouches for both cells that have stored a shared table, a restored directory can still forget it. Its rows then stay in the group, and return under its name.
-- With workers, a stream reports the memory of all their nodes together. `TestStoryAReceiversMemoryIsBoundedAcrossRanges` compares that with one node's limit, and fails with seed 3. It should ask each node.
+- With workers, a stream reports the memory of all their nodes together. `TestStoryAReceiversMemoryIsBoundedAcrossRanges` compares that with one node's limit, and fails with seed 3. It now reports the fullest node.
 - A backfill that has paused is given up early if its span has a working standby, although a candidate no longer holds its home up.
