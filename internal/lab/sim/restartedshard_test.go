@@ -121,6 +121,13 @@ func TestStoryAShardOnOldDisksStaysClosedThoughItsStandbyIsFailedOver(t *testing
 			defer sellAndWait(sh)
 			return sh.cell.prepareRestore()
 		}},
+		"only a report shows the order": {adminapi.ShardNeedsRepair, func(sh *shop) func() {
+			sh.standbyCell().each((*machine).cutPower)
+			sh.wait(time.Second)
+			sh.holdMarksBack()
+			defer sellAndWait(sh)
+			return sh.cell.prepareRestore()
+		}},
 		"only a mark shows the order": {adminapi.ShardNeedsRepair, func(sh *shop) func() {
 			sh.standbyCell().each((*machine).cutPower)
 			sh.wait(time.Second)
@@ -156,7 +163,7 @@ func TestStoryAShardOnOldDisksStaysClosedThoughItsStandbyIsFailedOver(t *testing
 				standby.each((*machine).cutPower)
 				goBack()
 				sh.failOverAndWait(standby)
-				if c.meanwhile == adminapi.ShardNeedsRepair { // A mark has shown the loss, so the whole home waits for an operator.
+				if c.meanwhile == adminapi.ShardNeedsRepair && !sh.routes.marksHeld { // A mark has shown the loss, so the whole home waits for an operator.
 					sh.wait(15 * time.Second)
 					_, err := sh.inv.Place(sh.driver(), sh.newID(), mugs(1), nil, false)
 					sh.must(err != nil && strings.Contains(err.Error(), "cell adopt "+sh.cell.name), "a cart gave %v", err)

@@ -45,8 +45,8 @@ func TestASharedTableIsTwoSmallChangesThatEveryLiveCellHasStored(t *testing.T) {
 		}
 	}
 	stored, sent := (w.rows.Written-written)/tables, w.traffic["east-1"]/tables
-	const changes = 2 // One creates the table, and one opens it.
-	if stored > 1500 || sent > changes*500 || !reflect.DeepEqual(spans, w.stored.Spans) {
+	const mostSent = 700 // In two changes: one creates the table, and one opens it.
+	if stored > 1500 || sent > mostSent || !reflect.DeepEqual(spans, w.stored.Spans) {
 		t.Errorf("each table stored %d bytes, and sent %d to a cell, or a span has changed", stored, sent)
 	}
 }
