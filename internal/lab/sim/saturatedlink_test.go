@@ -300,7 +300,9 @@ func TestStoryAStreamWithLittleMemoryCatchesUpThoughItsAnswersAreReordered(t *te
 			sc.wait(60 * ms)
 		}
 		sc.routes.heal()
-		for deadline := sc.now + 30*time.Second; sc.lagOf(span) > 2*time.Second; sc.wait(time.Second) {
+		deadline := sc.now + 30*time.Second
+		sc.wait(actor.Timeout) // A command that was delayed before the heal may keep the receiver from starting until it times out.
+		for ; sc.lagOf(span) > 2*time.Second; sc.wait(time.Second) {
 			sc.must(sc.now < deadline, "the backlog did not drain")
 		}
 	})
