@@ -57,3 +57,65 @@ func TestStoryAHomeThatIsBehindItsNextStandbyStaysClosed(t *testing.T) {
 		l.mustListLostAndSpent(next)
 	})
 }
+
+// The next standby is given up because its home is silent, and so is never compared with the restored disks.
+func TestStoryANextStandbyThatIsGivenUpUncomparedIsFreedOnlyOnProof(t *testing.T) {
+	for name, restored := range map[string]bool{"the home is restored": true, "the home only restarts": false} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				next, goBack := l.overtakeStandby(home, standby)
+				dropped := l.watched().Bounds(l.watched().Incoming.Copy)
+				home.each((*machine).cutPower)
+				l.routes.drop(l.routes.all) // No late mark reaches the directory.
+				l.directory.calm()
+				l.wait(5 * time.Second)
+				l.vouchFor(home)
+				l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming == nil }), "the next standby was not given up")
+				l.wait(10 * time.Second)
+				l.must(next.latest.KeepsAll(dropped), "the copy is freed, although its home has not answered")
+				if restored {
+					goBack()
+				} else {
+					home.calm()
+				}
+				l.routes.heal()
+				l.wait(20 * time.Second)
+				if restored {
+					l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("40")})
+					l.mustListLostAndSpent(next)
+				} else {
+					l.must(next.latest.Abandons(dropped), "the copy is still kept: %+v", l.watched())
+				}
+			})
+		})
+	}
+}
+
+func TestStoryAForgottenCellKeepsWhatAnAdoptedHomeHasLost(t *testing.T) {
+	for name, wasHome := range map[string]bool{"it was the standby": false, "it was the home": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				forgotten, restored := standby, home
+				if wasHome {
+					forgotten, restored = home, standby
+				}
+				l.victim = restored
+				l.placeAndWait("early")
+				l.placeAndWait("spent")
+				goBack := restored.prepareRestore()
+				l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Delete})
+				l.placeAndWait("lost")
+				l.giveUp(forgotten)
+				l.mustRun(l.watched().Home, "later", kv.Op{Kind: kv.Put})
+				l.wait(3 * time.Second)
+				goBack()
+				l.wait(10 * time.Second)
+				l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: restored.name})
+				l.mustRun(l.watched().Home, "early", kv.Op{Kind: kv.Get})
+				forgotten.calm()
+				l.wait(20 * time.Second)
+				l.mustListLostAndSpent(forgotten)
+			})
+		})
+	}
+}

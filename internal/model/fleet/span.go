@@ -112,6 +112,13 @@ type Span struct {
 	// Overtaken is an epoch in which an incoming copy had writes that the home had lost. The home stays closed until the next.
 	Overtaken Epoch `json:"overtaken,omitempty"`
 
+	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
+	WentBackIn Epoch `json:"went_back_in,omitempty"`
+
+	// Unproven is only for a cell's own record of a copy that has lost its place. Such a copy may have writes that its
+	// span's home lacks. See Unplaced and Strands.
+	Unproven bool `json:"unproven,omitempty"`
+
 	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
 	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
 

@@ -150,6 +150,7 @@ func awaitsCut(s fleet.Span) bool {
 // set aside after a restore is doubted too, because its later disks may be put back.
 // See journal/5401-a-cut-off-outlived-the-disks-that-it-described.md.
 func withDoubtedCuts(s fleet.Span) fleet.Span {
+	s.WentBackIn = s.Epoch
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
 		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown || r.Stray && r.Uncertain

@@ -18,7 +18,7 @@ type state struct {
 	// LoneHomes become Strays once their copies are no longer standbys. See lonehomes.go.
 	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
 
-	// Unplaced name the copies that this cell had when it was forgotten, each as a home. See unplaced.go.
+	// Unplaced name the copies here that have lost their places, and are not yet freed, each as a home. See unplaced.go.
 	Unplaced []fleet.Span `json:"unplaced,omitempty"`
 
 	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.

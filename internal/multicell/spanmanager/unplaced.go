@@ -9,20 +9,28 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// The map has no place for the copies of a cell that was forgotten. If the cell returns, any of them may be its span's last,
-// because the home may have been lost since. So each is kept until its home is seen to serve. If the span is given up first,
-// the copy becomes a stray. See journal/5740-a-forgotten-cell-returned-too-early.md.
+// The map has no place for the copies of a cell that was forgotten, nor for an incoming copy that was given up. Any of them
+// may have writes that are nowhere else, because its home may have been lost or restored. So each is kept until its home is
+// open, and has answered for it; see proof.go. Without that proof, or if the span is given up first, the copy becomes a stray.
+// See journal/5740-a-forgotten-cell-returned-too-early.md and journal/6031-a-copy-is-freed-only-on-proof.md.
 
-// unplacedBy returns the records of the copies that are kept in that way once a map is stored.
+// unplacedBy returns the records of the copies that are kept in that way once a map is stored. Those of followers are Unproven.
 func (e *Manager) unplacedBy(m *fleet.Map) []fleet.Span {
 	unplaced := slices.Clone(e.record.Value.Unplaced)
 	before, _ := e.fleet.Cell(e.config.Name)
-	if now, _ := m.Cell(e.config.Name); now.Forgotten == before.Forgotten {
-		return unplaced
-	}
-	for _, s := range fleet.OfUsers(m.Spans) {
-		for _, old := range e.spans {
-			unplaced = append(unplaced, s.Unplaced(old, e.config.Name)...)
+	now, _ := m.Cell(e.config.Name)
+	forgotten := now.Forgotten != before.Forgotten
+	for _, old := range fleet.OfUsers(e.spans) {
+		if !forgotten && (old.Incoming == nil || old.Incoming.Cell != e.config.Name) {
+			continue
+		}
+		for _, s := range m.Spans {
+			for _, part := range s.Unplaced(old, e.config.Name) {
+				part.Unproven = slices.ContainsFunc(old.Followers(), func(f fleet.Follower) bool { return f.Copy == part.Home })
+				if forgotten || part.Home == old.Incoming.Copy {
+					unplaced = append(unplaced, part)
+				}
+			}
 		}
 	}
 	return unplaced
@@ -74,21 +82,27 @@ func (e *Manager) unplacedHoldings() (holdings []fleet.Holding) {
 	return holdings
 }
 
-// keepReviewingUnplaced retires the unplaced copies, so that they serve nobody, and frees those whose homes serve.
+// keepReviewingUnplaced retires the unplaced copies, so that they serve nobody, and settles those whose homes have answered.
 func (e *Manager) keepReviewingUnplaced(t *actor.Task) {
 	for {
 		t.Until(actor.Forever, func() bool { return len(e.record.Value.Unplaced) > 0 })
 		unplaced := e.record.Value.Unplaced
 		retiring := t.Go(func(t *actor.Task) { actor.Each(t, e.partsOf(unplaced...), e.retireUnplaced) })
-		t.Sleep(fleet.RenewEvery)
-		var spare []fleet.Span
+		t.Until(fleet.RenewEvery, retiring.Ended)
+		var settled, strays []fleet.Span
 		actor.Each(t, unplaced, func(t *actor.Task, old fleet.Span) {
-			if !slices.ContainsFunc(e.partsOf(old), func(p unplacedPart) bool { return !homeServes(t, p.span) }) {
-				spare = append(spare, old)
+			switch e.judge(t, old) {
+			case mayHaveMore:
+				old.Unproven = true
+				settled, strays = append(settled, old), append(strays, old)
+			case spare:
+				settled = append(settled, old)
 			}
 		})
 		retiring.Stop()
-		if len(spare) > 0 && e.freeUnplaced(t, spare) != nil {
+		if len(settled) == 0 {
+			t.Sleep(fleet.RenewEvery / 2)
+		} else if e.settleUnplaced(t, settled, strays) != nil {
 			return // The span manager is deposed.
 		}
 	}
@@ -99,26 +113,12 @@ func (e *Manager) retireUnplaced(t *actor.Task, p unplacedPart) {
 	e.assignAll(t, a, &joinBarrier{span: p.span})
 }
 
-// homeServes reports whether every range of a span's home is open.
-func homeServes(t *actor.Task, s fleet.Span) bool {
-	ask := eval.Control{FindRows: &eval.FindRows{Comparison: eval.Comparison{Home: s.Epoch}}}
-	for rest := s.Bounds(s.Home); ; {
-		var answer eval.KeyList
-		if _, err := eval.ParseAnswer(t.Exec(s.Home.Cell, ask.Command(rest, nil), actor.Timeout), &answer); err != nil || !answer.Ready || answer.Closed {
-			return false
-		}
-		if answer.Bounds.Last >= rest.Last {
-			return true
-		}
-		rest.First = answer.Bounds.Last + 1
-	}
-}
-
-func (e *Manager) freeUnplaced(t *actor.Task, spare []fleet.Span) error {
+func (e *Manager) settleUnplaced(t *actor.Task, settled, strays []fleet.Span) error {
 	defer e.learning.Enter(t)()
 	next := e.record.Value
+	next.Strays = slices.Concat(next.Strays, strays)
 	next.Unplaced = slices.DeleteFunc(slices.Clone(next.Unplaced), func(old fleet.Span) bool {
-		return slices.ContainsFunc(spare, func(s fleet.Span) bool { return s.Bounds(s.Home) == old.Bounds(old.Home) })
+		return slices.ContainsFunc(settled, func(s fleet.Span) bool { return s.Bounds(s.Home) == old.Bounds(old.Home) })
 	})
 	return e.store(t, next)
 }
