@@ -40,3 +40,6 @@ A copy that is kept becomes a stray that was never compared, so its salvage goes
 
 **Left.** A failover frees the next standby once the new home serves, even if it had more than the standby. Those writes are within the stated loss, and the old home's salvage lists them if it returns.
 A home whose loss shows only in such a late answer has already served, and stays open.
+
+No salvage lists jobs yet. If a home of jobs and its standby are both restored, an adoption keeps the standby's copy, and says that jobs may be missing, but `cell salvage --forget` frees that copy unlisted.
+Listing its rows like a table's would put news of tasks into every failover's salvage. It needs a list of its own: the specs that the present home lacks, from copies that are ahead or uncertain.
