@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -173,6 +174,31 @@ func TestStoryAStandbyThatStartsColdWithoutItsSealStaysClosed(t *testing.T) {
 		goBack()
 		l.wait(10 * time.Second)
 		l.mustOpenPromotedOnlyByAdoption(standby)
+	})
+}
+
+// The standby answers for the fence, and loses power before its receiver has stored anything more. No disks go back.
+func TestStoryAStandbyIsNotPromotedBeforeItHasStoredItsSeal(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		l.placeAndWait("early")
+		l.wait(5 * time.Second)
+		home.each((*machine).cutPower)
+		l.routes.detained = func(p *rangeCall) bool {
+			stores := slices.ContainsFunc(p.cmd.Ops, func(op kv.Op) bool { return op.Kind == kv.Put && bytes.HasPrefix(op.Key, []byte("{stream-")) })
+			return stores && p.site == standby && l.watched().Phase == fleet.Fenced
+		}
+		l.operator.failOver(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss}, func(adminapi.Failover, error) {})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Phase == fleet.Fenced }), "the span was not fenced")
+		l.wait(time.Second)
+		standby.each((*machine).cutPower)
+		l.wait(20 * time.Second)
+		l.routes.detained = nil
+		home.each((*machine).start)
+		standby.each((*machine).start)
+		l.wait(15 * time.Second)
+		l.mustBeAtHome(watchedOrder + "early")
+		l.must(l.watched().Home.Cell == home.name, "the failover was not called off: %+v", l.watched())
 	})
 }
 

@@ -118,7 +118,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
 				CountedIn: m.countedIn(), Verification: r.verification(p),
 			}
-			if m != nil {
+			if m != nil && !r.isSealing(p, m.audited) {
 				reported.Audited = m.audited
 			}
 			report.Members = append(report.Members, reported)

@@ -85,6 +85,12 @@ func (r *receiver) sealFor(p progress, fence fleet.Revision) fleet.Revision {
 	return 0
 }
 
+// isSealing reports whether a member has yet to store its seal for a fence. It does not call itself audited until then, or it
+// could be promoted without one, and a plain power cut would leave the new home closed.
+func (r *receiver) isSealing(stored progress, fence fleet.Revision) bool {
+	return stored.SealedIn != fence && r.verified(stored) && r.applied.Serial < r.receiverSet.serial
+}
+
 // confirmable returns how far a copy may tell its home that it has come. Zero tells it nothing new.
 func (p progress) confirmable() kv.Timestamp {
 	if p.SealedIn != 0 {
