@@ -79,6 +79,15 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 			pick(g.dice, steps...)(pick(g.dice, g.cells...))
 			g.wait(g.around(500*ms, 12*time.Second))
 		}
+		if seed%5 == 0 { // Amid other faults, --not-restored is nearly always refused.
+			o.mend(nil)
+			g.wait(20 * time.Second)
+			for _, s := range g.cells {
+				o.restartAlone(s)
+				o.mend(nil)
+				g.wait(10 * time.Second)
+			}
+		}
 		o.recoverFully()
 		o.mustBeServedOrListed()
 	})
