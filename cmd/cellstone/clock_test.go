@@ -125,3 +125,18 @@ func TestACellWhoseClocksJumpExpiresNothingUntilAnOperatorAcceptsThem(t *testing
 		return sh.run("get", "hold").exit == 1
 	})
 }
+
+// The directory is down, so only the other cell can tell that the step is false.
+func TestAnotherCellRefutesAJumpOfACellsClocks(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	key := "hold"
+	for sh.ok("locate", key).object()["home"] != "east-1" {
+		key += "+"
+	}
+	sh.ok("put", key, "x", "--ttl=12h", "--wait-remote")
+	sh.ok("dev", "kill", "directory")
+	sh.ok("dev", "clock", "east-1", "24h")
+	time.Sleep(3 * time.Second) // So that the nodes have seen the step.
+	sh.eventually("the key is served", func() bool { return sh.run("get", key).exit == 0 })
+}
