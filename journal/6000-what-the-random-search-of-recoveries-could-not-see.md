@@ -30,6 +30,8 @@ All runs are on 8defe093.
 
 Our wrong guess was that new kinds of step would be enough. A fault of three or four parts within some seconds almost never arises from 15 independent steps, so the search now has steps with several parts.
 
+On the fixed code, the 16 seeds of the usual run once had no adoption with `--not-restored`, and the test failed for that. It came in only 7 of 100 seeds, so each run with no restore now ends with it.
+
 ## What is left
 
 It drops and alters no table, and sells no carts. Its salvage still lists no jobs.

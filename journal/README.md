@@ -868,5 +868,6 @@ From 6000 come the last known losses, and from 6100 the return of the work of `3
 | [6121](6121-what-a-feed-a-cursor-and-a-file-mean.md) | 6121. What a feed, a cursor and a file mean |
 | [6130](6130-the-node-and-replication-of-two-lines.md) | The node and replication of two lines |
 | [6140](6140-the-fleet-in-the-merge.md) | 6140. The directory, span managers and streams in the merge |
+| [6141](6141-an-inventory-that-goes-back-around-its-failover.md) | An inventory that goes back around its failover |
 | [6150](6150-control-jobs-and-backups-in-the-merge.md) | Control, jobs and backups in the merge |
 | [6151](6151-one-tree-for-each-image.md) | One tree for each image |
