@@ -31,6 +31,9 @@ type Check struct {
 	Eventually bool `json:"eventually,omitempty"`
 }
 
+// FleetDir stands for the fleet's folder in a command's arguments.
+const FleetDir = "$FLEET"
+
 // A Shell runs a program's commands on the local fleet in Dir.
 type Shell struct{ Program, Dir string }
 
@@ -51,6 +54,9 @@ func (s Shell) Run(ctx context.Context, args ...string) (Answer, error) {
 // RunWithInput is Run for a command that reads its standard input.
 func (s Shell) RunWithInput(ctx context.Context, stdin string, args ...string) (Answer, error) {
 	cmd := exec.CommandContext(ctx, s.Program, append([]string{"--json", "--dir", s.Dir}, args...)...)
+	for i, arg := range cmd.Args {
+		cmd.Args[i] = strings.ReplaceAll(arg, FleetDir, s.Dir)
+	}
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
 	var stderr bytes.Buffer
 	cmd.Stdin, cmd.Stderr = strings.NewReader(stdin), &stderr

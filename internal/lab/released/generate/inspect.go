@@ -36,12 +36,21 @@ const (
 	uncheckedCopies     state = "replaced standbys that have yet to be checked"
 	wholeCopies         state = "copies of spans that were given up"
 	checkpoints         state = "checkpoints"
+	storedOwnIDs        state = "records of callers' own ids in a store's files"
+	loggedOwnIDs        state = "records of callers' own ids that only a log has"
+	gaps                state = "replicas that record a gap in their versions"
+	homesBelowMarks     state = "replicas that a mark has closed"
+	backfills           state = "copies whose backfill is under way"
+	fallbacks           state = "dismissed standbys that a failover can still promote"
+	unplacedCopies      state = "copies that a forgotten cell holds"
+	openRestores        state = "claims of a backup's restore"
 )
 
 // inspect counts the states in a fleet's folder. It works on a copy, since to open a store changes it.
 func inspect(dir string) map[state]int {
 	found, scratch := map[state]int{}, dir+"-inspected"
-	check(os.CopyFS(scratch, os.DirFS(dir)))
+	check(os.CopyFS(filepath.Join(scratch, "data"), os.DirFS(filepath.Join(dir, "data"))))
+	defer os.RemoveAll(scratch)
 	for _, path := range must(filepath.Glob(filepath.Join(scratch, "data/*/store"))) {
 		inspectNode(found, filepath.Dir(path))
 	}
@@ -69,21 +78,40 @@ func inspectNode(found map[state]int, folder string) {
 				found[storedRows]++
 			}
 		}
+		var stored eval.Effects
+		must(s.Dump(replica.Range.Bounds, nil, math.MaxInt32, &stored))
+		found[storedOwnIDs] += countLasting(stored.Retries)
+		meta := replica.Meta
 		own, _ := replica.Range.ReplicaOn(nodeID(folder))
 		log := logs.Attach(replica.Range.ID, own.ID, raftlog.Position{Term: replica.Term, Index: replica.Index})
 		for index := replica.Index + 1; index <= log.Last().Index; index++ {
 			const kindEffects = 1
 			if entry := must(log.Entries(index, index+1, math.MaxUint64))[0]; entry.GetType() == raftpb.EntryNormal && bytes.HasPrefix(entry.Data, []byte{kindEffects}) {
-				apply(found, rows, entry.Data[1:])
+				meta = apply(found, rows, entry.Data[1:])
 			}
 		}
 		for key, row := range rows {
 			countRow(found, key, row)
 		}
+		if meta.Span.Gaps[0].Left != 0 {
+			found[gaps]++
+		}
+		if meta.Span.BelowMark {
+			found[homesBelowMarks]++
+		}
 	}
 }
 
-func apply(found map[state]int, rows map[string]eval.Row, entry []byte) {
+func countLasting(retries []eval.Retry) (count int) {
+	for _, retry := range retries {
+		if retry.Lasting {
+			count++
+		}
+	}
+	return count
+}
+
+func apply(found map[state]int, rows map[string]eval.Row, entry []byte) eval.Meta {
 	var effects eval.Effects
 	check(effects.Parse(entry))
 	for _, change := range effects.Changes {
@@ -97,17 +125,21 @@ func apply(found map[state]int, rows map[string]eval.Row, entry []byte) {
 			found[backlogEntries]++
 		}
 	}
+	found[loggedOwnIDs] += countLasting(effects.Retries)
+	return effects.Meta
 }
 
 // countRow goes by the released formats, and so uses none of today's types for them.
 func countRow(found map[state]int, key string, row eval.Row) {
 	var record struct {
-		Strays []json.RawMessage
-		Map    struct {
-			Spans []struct {
+		Strays, Unplaced []json.RawMessage
+		Members          []struct{ Seeding json.RawMessage }
+		Map              struct {
+			Restores struct{ Backup string }
+			Spans    []struct {
 				RetiredCopies []struct {
-					Stray, Streamed, Ahead, Whole bool
-					Unchecked                     json.RawMessage
+					Stray, Streamed, Ahead, Whole, Fallback bool
+					Unchecked                               json.RawMessage
 				} `json:"remnants"`
 			}
 		}
@@ -121,14 +153,25 @@ func countRow(found map[state]int, key string, row eval.Row) {
 	case key == "{fleet}map":
 		decode()
 		found[unreportedCopies] += len(record.Strays)
+		found[unplacedCopies] += len(record.Unplaced)
+	case strings.HasPrefix(key, "{stream-") && strings.HasSuffix(key, "}head"):
+		decode()
+		for _, member := range record.Members {
+			if member.Seeding != nil {
+				found[backfills]++
+			}
+		}
 	case key == "{directory}ledger":
 		decode()
+		if record.Map.Restores.Backup != "" {
+			found[openRestores]++
+		}
 		for _, span := range record.Map.Spans {
 			for _, kept := range span.RetiredCopies {
 				unchecked := kept.Unchecked != nil
 				for kind, is := range map[state]bool{
 					copiesSetAside: kept.Stray, streamedCopies: kept.Streamed, wholeCopies: kept.Whole, uncheckedCopies: unchecked,
-					copiesAhead: kept.Ahead && !unchecked, droppedCopies: !kept.Stray && !kept.Ahead,
+					copiesAhead: kept.Ahead && !unchecked, droppedCopies: !kept.Stray && !kept.Ahead, fallbacks: kept.Fallback,
 				} {
 					if is {
 						found[kind]++

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	firstRelease = "4cc6361b"
-	testdata     = "internal/lab/released/testdata"
+	firstRelease    = "4cc6361b"
+	firstWithOwnIDs = "8defe093" // It also began to store gaps and marks.
+	testdata        = "internal/lab/released/testdata"
 )
 
 // A scenario's name begins with the commit whose program plays it.
@@ -40,6 +41,17 @@ var scenarios = map[string]struct {
 	"8ccf7e51/unchecked":   {17, uncheckedStandby},
 	"8ccf7e51/given-up":    {18, forgottenCell},
 	"8ccf7e51/successor":   {19, restoredSuccessor},
+
+	"8defe093/cell":        {21, loneCell},
+	"8defe093/fleet":       {22, busyFleet},
+	"8defe093/checkpoints": {23, trustedCell},
+	"8defe093/adopted":     {24, adoptedCell},
+	"8defe093/given-up":    {25, forgottenCell},
+	"8defe093/below-mark":  {26, markedCell},
+	"8defe093/overflowed":  {27, overflowedCell},
+	"8defe093/fallback":    {28, loneHome},
+	"8defe093/unplaced":    {29, returnedCell},
+	"8defe093/restoring":   {30, halfRestoredFleet},
 }
 
 func main() {

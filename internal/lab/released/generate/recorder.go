@@ -133,6 +133,15 @@ func (r *recorder) via(target string) string {
 	return fmt.Sprintf("--addr %s --token %s", must(fleet.Nodes(target))[0].Addr, fleet.Token())
 }
 
+// discard takes a stopped cell out of the local fleet, with its disks.
+func (r *recorder) discard(cell string) {
+	fleet := must(localfleet.Open(r.Dir))
+	for _, node := range must(fleet.Nodes(cell)) {
+		check(os.RemoveAll(node.DataDir))
+	}
+	check(fleet.Retire(cell))
+}
+
 func (r *recorder) takeDown() { takeDown(r.Dir) }
 
 func takeDown(dir string) {

@@ -60,7 +60,11 @@ func adoptedCell(r *recorder) {
 	r.record("a key whose delete the home lost", "value version", "get %s", deleted)
 	r.expectListed("what an adopted home lost", "cell salvage west-1", object{"key": changed, "value": "lost"}, object{"key": deleted, "deleted": true})
 	r.await(r.fixture.Checks...)
-	r.save("adopted", copiesAhead)
+	states := []state{copiesAhead}
+	if r.commit == firstWithOwnIDs {
+		states = append(states, gaps)
+	}
+	r.save("adopted", states...)
 }
 
 // restoredSuccessor is a fleet that failed east-1 over. A new home then went back, and was adopted without a write from

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
-	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/released"
 )
 
@@ -41,7 +40,11 @@ func loneCell(r *recorder) {
 	r.recordKeys(keyFields, "default", "orders")
 	r.record("the tables", "tables", "table list")
 	r.expect(eventually("the cell is healthy", 0, object{"settled": true, "problems": []any{}}, command("status")))
-	r.save("cell", storedRows, unappliedEntries)
+	states := []state{storedRows, unappliedEntries}
+	if r.commit == firstWithOwnIDs {
+		states = append(states, storedOwnIDs, loggedOwnIDs)
+	}
+	r.save("cell", states...)
 }
 
 // busyFleet has been through a failover and a restore, of which nothing has been salvaged. It is killed while its directory
@@ -215,11 +218,7 @@ func lostCell(r *recorder) {
 	r.do("dev kill --machine north-1")
 	r.do("cell failover north-1 --max-loss 5m")
 	r.do("cell forget north-1 --accept-loss")
-	fleet := must(localfleet.Open(r.Dir))
-	for _, node := range must(fleet.Nodes("north-1")) {
-		check(os.RemoveAll(node.DataDir))
-	}
-	check(fleet.Retire("north-1"))
+	r.discard("north-1")
 	settled := eventually("the fleet settles", 0, object{"settled": true}, command("status"))
 	r.await(settled)
 	r.fill("default", 2)
