@@ -4,7 +4,7 @@ import "fmt"
 
 // The format of identity.json stands for the whole data folder, and a node reads it before anything else.
 const (
-	folderFormat = 8
+	folderFormat = 9
 
 	// oldestFolderFormat is that of the first release. This build reads all that such a folder holds as it is, but writes
 	// things that the older program would misread or erase.

@@ -51,11 +51,11 @@ func (f *fleet) setFormat(n *node, format string) (files map[string]string) {
 }
 
 func isUpgraded(files map[string]string) bool {
-	return strings.HasPrefix(files["identity.json"], `{"format":8,`)
+	return strings.HasPrefix(files["identity.json"], `{"format":9,`)
 }
 
 func TestAnUpgradeSurvivesAPowerCutAtAnyStep(t *testing.T) {
-	for _, format := range []string{"6", "7"} {
+	for _, format := range []string{"6", "7", "8"} {
 		t.Run(format, func(t *testing.T) { cutPowerDuringUpgrade(t, format) })
 	}
 }
@@ -121,7 +121,7 @@ func TestAStartThatIsRefusedUpgradesNothing(t *testing.T) {
 		is     error
 	}{
 		"cellstone backup restore":      {"5", func(*node) {}, membership.ErrMisconfigured},
-		"run the version that wrote it": {"9", func(*node) {}, membership.ErrMisconfigured},
+		"run the version that wrote it": {"10", func(*node) {}, membership.ErrMisconfigured},
 		"belongs to node n1":            {"6", func(n *node) { n.Name = "other" }, membership.ErrForeignFolder},
 		"free space":                    {"6", func(n *node) { n.wrapDisk = fullDisk }, syscall.ENOSPC},
 	} {

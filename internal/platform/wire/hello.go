@@ -23,7 +23,7 @@ const (
 
 	// NodeVersion covers all that nodes say to each other, over HTTP too, and what the cellstone command asks of them
 	// beyond keys. Nodes of different versions refuse each other.
-	NodeVersion = 13
+	NodeVersion = 14
 )
 
 const maxHelloSize = 16 << 10
