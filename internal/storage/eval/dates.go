@@ -1,7 +1,7 @@
 package eval
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -69,11 +69,12 @@ func (e *Evaluator) leadSeenByBoth(receiversClock kv.Timestamp) kv.Timestamp {
 
 // A conversion takes the dates in effects from a range's clocks to the cell time of a standby.
 type conversion struct {
-	rows, records kv.Timestamp // What to add to their expiries.
+	rows    kv.Timestamp // What to add to their expiries.
+	records recordShift
 }
 
 func (e *Evaluator) conversionFor(receiversClock kv.Timestamp) conversion {
-	return conversion{rows: -e.leadSeenByBoth(receiversClock), records: dateShift(e.recordTime(), cmp.Or(receiversClock, e.now.Wall))}
+	return conversion{rows: -e.leadSeenByBoth(receiversClock), records: e.shiftIntoStream(receiversClock)}
 }
 
 func (c conversion) apply(effects *Effects) {
@@ -82,22 +83,17 @@ func (c conversion) apply(effects *Effects) {
 		row.Expires = shiftExpiry(row.Expires, c.rows)
 	}
 	for i := range effects.Retries {
-		retry := &effects.Retries[i]
-		retry.Record = redated(retry.Record, c.records)
+		effects.Retries[i] = c.records.apply(effects.Retries[i])
 	}
 }
 
-// applyToEntry is apply for an encoded entry. The result is no longer than the entry.
-func (c conversion) applyToEntry(entry []byte) ([]byte, error) {
-	if c == (conversion{}) {
-		return entry, nil
+// applyToEntry is apply for an entry and its parsed form. The result is no longer than the entry.
+func (c conversion) applyToEntry(entry []byte, parsed *Effects) []byte {
+	if c.rows == 0 && !slices.ContainsFunc(parsed.Retries, func(r Retry) bool { return r.Lasting }) {
+		return entry
 	}
-	var effects Effects
-	if err := effects.Parse(entry); err != nil {
-		return nil, err
-	}
-	c.apply(&effects)
-	return AppendEffects(nil, &effects), nil
+	c.apply(parsed)
+	return AppendEffects(make([]byte, 0, len(entry)), parsed)
 }
 
 // leadToKeepAs returns the Span.KeptLead of a range that is about to begin an epoch in some mode. After a planned move the
@@ -124,8 +120,8 @@ func (e *Evaluator) dropStandbyLead() {
 	rowsTime := e.now.Wall + meta.Span.KeptLead
 	switch {
 	case e.leadOver(rowsTime) != 0:
-		e.noteStep(meta.Time, rowsTime)
-		meta.Time, e.deadStretches = rowsTime, nil
+		meta.setTime(rowsTime)
+		e.deadStretches = nil
 		e.vouched = confirmations{} // They were measured on the time that has just been given up.
 	case rowsTime.Sub(meta.Time) > maxSlowedLead:
 		// The cell time has stepped forward, so the lead may have come from clocks that were behind.

@@ -129,7 +129,7 @@ func (e *Evaluator) take(effects *Effects) {
 	}
 	for _, retry := range effects.Retries {
 		if e.bounds.Contains(e.bounds.Table, retry.Position) {
-			e.takeRecord(retry)
+			e.keep(e.shiftOutOfStream().apply(retry))
 		}
 	}
 }

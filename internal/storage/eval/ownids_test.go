@@ -187,8 +187,8 @@ func TestALargeAnswerLeavesOnlyAShortRecord(t *testing.T) {
 	if grown := r.storedBytes() - before; grown > 512 {
 		t.Fatalf("two records and two small rows still take %d bytes", grown)
 	}
-	if entries := r.idle(11 * time.Hour); entries > 0 {
-		t.Errorf("a range with next to no records made %d entries while it was idle", entries)
+	if entries := r.idle(11 * time.Hour); entries > 11 {
+		t.Errorf("a range with next to no records made %d entries in 11 idle hours", entries)
 	}
 	expectFirstAnswer(t, r.answer(visit), visited)
 	r.answer(command(put("{t}page", "another")))

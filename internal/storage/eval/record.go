@@ -23,9 +23,10 @@ type recordHeader struct {
 	print fingerprint
 
 	// The rest is only for a caller's own ID. See ownids.go.
-	expires kv.Timestamp
-	short   bool // The answer was shortened to fit in maxShortRecord.
-	changed bool // The write changed a key.
+	expires kv.Timestamp // In the range's watched time.
+	lapses  kv.Timestamp // By Evaluator.recordDate. Folder format 8 stored none.
+	short   bool         // The answer was shortened to fit in maxShortRecord.
+	changed bool         // The write changed a key.
 }
 
 // A byte with these flags follows the fingerprint of a record that expires. In any other record the answer follows at
@@ -34,12 +35,16 @@ const (
 	recordExpires = 1 << iota
 	recordShort
 	recordChanged
+	recordLapses
 	recordFlags = 1<<iota - 1
 )
 
 const (
 	// maxShortRecord bounds a record that is kept for the whole OwnIDWindow. It has room for about 20 puts or adds.
-	maxShortRecord = 256
+	maxShortRecord = 264
+
+	// recordEndsSize is what the flags and the two ends add to the record of an own ID.
+	recordEndsSize = 1 + 8 + 8
 
 	// maxUnchangedValues bounds the values in the record of a write that changed nothing.
 	maxUnchangedValues = 1 << 10
@@ -50,8 +55,13 @@ func (h recordHeader) append(b []byte) []byte {
 	if h.expires == 0 {
 		return b
 	}
-	b = codec.AppendUint(b, recordExpires|codec.Flag(h.short, recordShort)|codec.Flag(h.changed, recordChanged))
-	return codec.AppendWord(b, uint64(h.expires))
+	b = codec.AppendUint(b, recordExpires|codec.Flag(h.short, recordShort)|codec.Flag(h.changed, recordChanged)|
+		codec.Flag(h.lapses != 0, recordLapses))
+	b = codec.AppendWord(b, uint64(h.expires))
+	if h.lapses != 0 {
+		b = codec.AppendWord(b, uint64(h.lapses))
+	}
+	return b
 }
 
 // splitRecord returns a record's header, and a reader of its answer.
@@ -62,6 +72,9 @@ func splitRecord(encoded []byte) (recordHeader, *codec.Reader) {
 		flags := r.UintUpTo(recordFlags)
 		h.short, h.changed = flags&recordShort != 0, flags&recordChanged != 0
 		h.expires = kv.Timestamp(r.Word())
+		if flags&recordLapses != 0 {
+			h.lapses = kv.Timestamp(r.Word())
+		}
 	}
 	return h, r
 }
@@ -69,7 +82,7 @@ func splitRecord(encoded []byte) (recordHeader, *codec.Reader) {
 func (rec *record) encode() []byte {
 	size := 32
 	if rec.expires != 0 {
-		size = 48
+		size = 64
 	}
 	return kv.AppendResult(rec.append(make([]byte, 0, size)), &rec.answer)
 }
@@ -90,10 +103,16 @@ func BetterRecord(a, b []byte) []byte {
 	}
 	first, _ := splitRecord(a)
 	second, _ := splitRecord(b)
-	if second.expires > first.expires || second.expires == first.expires && first.short {
+	if sameUse := first.isOfSameUse(second); sameUse && first.short || !sameUse && second.expires > first.expires {
 		return b
 	}
 	return a
+}
+
+// isOfSameUse reports whether two records of an ID are from one write. Their expiries differ a little if they came in
+// different pages of a backfill.
+func (h recordHeader) isOfSameUse(other recordHeader) bool {
+	return h.expires == other.expires || h.lapses != 0 && h.lapses == other.lapses
 }
 
 func hashOfValue(value []byte) []byte { return codec.AppendWord(nil, xxhash.Sum64(value)) }

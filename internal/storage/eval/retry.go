@@ -64,6 +64,9 @@ func (e *Evaluator) recall(cmd *kv.Command, p keyspace.Position, print fingerpri
 		if err != nil {
 			return kv.Result{}, false, err
 		}
+		if found && e.hasLapsed(first.recordHeader) {
+			return lapsedID, true, nil
+		}
 		if found && first.print != print {
 			return kv.Failure(kv.IDReused, "the request id was first used for a different request"), true, nil
 		}
@@ -166,7 +169,7 @@ func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerp
 		e.keep(Retry{Position: p, ID: id, Record: rec.encode()})
 		return
 	}
-	rec.expires = e.recordTime().Add(e.limits.ownIDLife())
+	e.dateRecord(&rec.recordHeader)
 	encoded := rec.encode()
 	if len(encoded) > maxShortRecord {
 		e.keep(Retry{Position: p, ID: id, Record: encoded})

@@ -34,6 +34,8 @@ type rig struct {
 	store   *store.Store
 	state   store.State
 
+	applied time.Duration // When the store took the last entry, or the node restarted.
+
 	background interleave.Runner // It holds the store's background work, for a test that starts any.
 }
 
@@ -65,6 +67,14 @@ func (r *rig) close() {
 func (r *rig) elect() {
 	r.pending = nil
 	r.leader = eval.New(r.store, r.state.Range.Bounds, r.state.Meta, eval.Limits{RetryWindow: retryWindow, BacklogSize: 1 << 20, ClockKey: clockKey("ours")}, r.now)
+	r.leader.Watch(r.now.Mono - r.applied)
+}
+
+// restart ends an outage of the whole range, over which the cell time has moved by some amount.
+func (r *rig) restart(cellTimeMoved time.Duration) {
+	r.now.Wall = r.now.Wall.Add(cellTimeMoved)
+	r.applied = r.now.Mono
+	r.elect()
 }
 
 func (r *rig) wait(d time.Duration) { r.now = eval.Time{Wall: r.now.Wall.Add(d), Mono: r.now.Mono + d} }
@@ -111,6 +121,7 @@ func (r *rig) seal() *eval.Effects {
 func (r *rig) apply(n int) {
 	for _, entry := range r.pending[:n] {
 		r.state.Index, r.state.Meta = r.state.Index+1, eval.ReadMeta(codec.NewReader(entry))
+		r.applied = r.now.Mono
 		r.must(r.store.Apply([]store.Update{{State: r.state, Effects: [][]byte{entry}, Reshaped: true}}))
 	}
 	r.pending = r.pending[n:]

@@ -29,8 +29,8 @@ const (
 	// MaxEntrySize bounds the encoded Effects of one batch.
 	MaxEntrySize = maxHeaderSize + maxBatchContents
 
-	// The last term is the short record that a caller's own ID gets beside a large one.
-	maxBatchContents = BatchSize + kv.MaxWriteSize + (maxShortRecord + retryOverhead)
+	// The last term is what a caller's own ID adds: the ends of its record, and a short record beside a large one.
+	maxBatchContents = BatchSize + kv.MaxWriteSize + (recordEndsSize + maxShortRecord + retryOverhead)
 )
 
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the

@@ -130,7 +130,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 		Clock: wide, Time: 1, NextExpiry: wide,
 		Window: eval.Window{
 			Age: wide, Forgotten: wide, Newest: [eval.Slots]kv.Timestamp{wide, wide, wide},
-			Extended: true, OwnIDAge: wide, Steps: wide, Bytes: [eval.AllSlots]uint32{1 << 14, 1 << 14, 1 << 14, 1 << 14, 1 << 14, 1 << 14},
+			Extended: true, OwnIDAge: wide, Unwatched: wide, Steps: wide + 1, Bytes: [eval.AllSlots]uint32{1 << 14, 1 << 14, 1 << 14, 1 << 14, 1 << 14, 1 << 14},
 		},
 		Span: eval.Span{
 			Role: eval.Role{

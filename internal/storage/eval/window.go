@@ -35,7 +35,8 @@ type Window struct {
 
 	OwnIDSlot int // The one that is filling in the second ring, counted within that ring.
 	OwnIDAge  time.Duration
-	Steps     kv.Timestamp     // See Evaluator.recordTime.
+	Unwatched kv.Timestamp     // See Meta.watchedTime.
+	Steps     kv.Timestamp     // See Evaluator.recordDate.
 	Bytes     [AllSlots]uint32 // The size of each slot's records, counted up to worthAnEntry.
 }
 
@@ -110,7 +111,7 @@ func (e *Evaluator) windowNeedsEntry() bool {
 	}
 	sizes := &e.batch.Meta.Window.Bytes
 	first, second := e.ringsDue()
-	return e.stepUnlogged || first && sum(sizes[:Slots]) >= worthAnEntry || second && sum(sizes[Slots:]) >= worthAnEntry
+	return e.ownIDsNeedEntry() || first && sum(sizes[:Slots]) >= worthAnEntry || second && sum(sizes[Slots:]) >= worthAnEntry
 }
 
 // sealWindow turns the rings that are due, and notes the batch's records.
@@ -128,13 +129,18 @@ func (e *Evaluator) sealWindow() {
 		w.note(&e.batch.Retries[i])
 	}
 	e.stepUnlogged = false
+	e.watchedUnlogged = 0
 }
 
-// windowExtended is added to an encoded Slot.
-const windowExtended = 4
+// These are added to an encoded Slot.
+const (
+	windowExtended = 4
+	windowHasSteps = 8 // Otherwise Steps equals Unwatched, as it always did in folder format 8.
+)
 
 func appendWindow(b []byte, w *Window) []byte {
-	b = codec.AppendUint(b, uint64(w.Slot)|codec.Flag(w.Extended, windowExtended))
+	hasSteps := w.Extended && w.Steps != w.Unwatched
+	b = codec.AppendUint(b, uint64(w.Slot)|codec.Flag(w.Extended, windowExtended)|codec.Flag(hasSteps, windowHasSteps))
 	b = codec.AppendInt(codec.AppendInt(b, w.Age), w.Forgotten)
 	for _, born := range w.Newest {
 		b = codec.AppendInt(b, born)
@@ -142,17 +148,20 @@ func appendWindow(b []byte, w *Window) []byte {
 	if !w.Extended {
 		return b
 	}
-	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, w.OwnIDSlot), w.OwnIDAge), w.Steps)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, w.OwnIDSlot), w.OwnIDAge), w.Unwatched)
 	for _, size := range w.Bytes {
 		b = codec.AppendUint(b, size)
+	}
+	if hasSteps {
+		b = codec.AppendInt(b, w.Steps)
 	}
 	return b
 }
 
 func readWindow(r *codec.Reader) Window {
-	bits := r.UintUpTo(windowExtended | (Slots - 1))
-	w := Window{Slot: int(bits &^ windowExtended), Extended: bits&windowExtended != 0}
-	if w.Slot >= Slots {
+	bits := r.UintUpTo(windowHasSteps | windowExtended | (Slots - 1))
+	w := Window{Slot: int(bits &^ (windowExtended | windowHasSteps)), Extended: bits&windowExtended != 0}
+	if w.Slot >= Slots || bits&windowHasSteps != 0 && !w.Extended {
 		r.Fail()
 		return Window{}
 	}
@@ -163,9 +172,13 @@ func readWindow(r *codec.Reader) Window {
 	if !w.Extended {
 		return w
 	}
-	w.OwnIDSlot, w.OwnIDAge, w.Steps = int(r.UintUpTo(Slots-1)), time.Duration(r.Int()), kv.Timestamp(r.Int())
+	w.OwnIDSlot, w.OwnIDAge, w.Unwatched = int(r.UintUpTo(Slots-1)), time.Duration(r.Int()), kv.Timestamp(r.Int())
 	for i := range w.Bytes {
 		w.Bytes[i] = uint32(r.UintUpTo(worthAnEntry))
+	}
+	w.Steps = w.Unwatched
+	if bits&windowHasSteps != 0 {
+		w.Steps = kv.Timestamp(r.Int())
 	}
 	return w
 }
