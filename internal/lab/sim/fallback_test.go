@@ -54,6 +54,8 @@ func TestStoryAStandbyThatReturnsCanTakeOverFromAHomeThatWasAdoptedMeanwhile(t *
 				l.adoptAfterRestart(home)
 				l.placeAlone(l.watched().Home, "adopted")
 				l.mustRun(l.watched().Home, "canceled", kv.Op{Kind: kv.Delete})
+				l.mustRun(l.watched().Home, "queued", kv.Op{Kind: kv.Put})
+				l.mustRun(l.watched().Home, "queued", kv.Op{Kind: kv.Delete})
 				l.swapOutage(home, standby)
 				l.routes.detained = nil
 
@@ -73,6 +75,8 @@ func TestStoryAStandbyThatReturnsCanTakeOverFromAHomeThatWasAdoptedMeanwhile(t *
 				l.must(slices.ContainsFunc(l.salvagePages(home), func(page fleet.SalvagePage) bool {
 					return slices.ContainsFunc(page.MaybeDeleted, func(w fleet.DroppedWrite) bool { return string(w.Key) == watchedOrder+"canceled" })
 				}), "the salvage does not list the delete")
+				list := l.salvageOf(home)
+				l.must(slices.Equal(list.deleted, []string{"canceled", "queued"}) && slices.Contains(list.written, "queued"), "the salvage lists %+v", list)
 			})
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -231,16 +230,46 @@ func TestStoryASalvageListsADeleteThatAnOverflowDropped(t *testing.T) {
 		l.dropDeletesByOverflow(home, "canceled")
 		l.placeAndWait("new")
 		list := l.salvageOf(home)
-		l.must(len(list.written) == 8 && slices.Equal(list.maybeDeleted, []string{"canceled"}), "the salvage lists %+v", list)
+		l.must(len(list.written) == 8 && slices.Equal(list.deleted, []string{"canceled"}) && len(list.maybeDeleted) == 0, "the salvage lists %+v", list)
+	})
+}
+
+// dropDeletesByRestore fails a home over to a standby that had confirmed some deletes, and has lost them. No log has
+// those, so only a comparison finds them.
+func (l *orderLog) dropDeletesByRestore(home *site, names ...string) {
+	standby := l.site(l.watched().Standby.Cell)
+	l.victim = standby
+	goBack := standby.prepareRestore()
+	for _, name := range names {
+		l.deleteAndWait(watchedOrder + name)
+	}
+	l.wait(5 * time.Second)
+	away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+	goBack()
+	l.failOverAtAnyLoss(home)
+	l.routes.mend(away)
+}
+
+// tellOfDroppedDeletes tells a story with each way to drop deletes.
+func tellOfDroppedDeletes(t *testing.T, story func(l *orderLog, home *site, drop func(names ...string))) {
+	t.Run("by an overflow", func(t *testing.T) {
+		tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+			l.victim = home
+			story(l, home, func(names ...string) { l.dropDeletesByOverflow(home, names...) })
+		})
+	})
+	t.Run("by a restore", func(t *testing.T) {
+		tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, home, _ *site) {
+			story(l, home, func(names ...string) { l.dropDeletesByRestore(home, names...) })
+		})
 	})
 }
 
 func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenWrittenSince(t *testing.T) {
-	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
-		l.victim = home
+	tellOfDroppedDeletes(t, func(l *orderLog, home *site, drop func(...string)) {
 		l.placeAndWait("canceled")
 		l.placeAndWait("kept")
-		l.dropDeletesByOverflow(home, "canceled")
+		drop("canceled")
 		for range 2 {
 			for _, name := range []string{"canceled", "kept", "new"} {
 				l.placeAndWait(name)
@@ -253,13 +282,12 @@ func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenWrittenSince(t *testin
 
 // See journal/5741-new-keys-stay-new-after-a-move.md.
 func TestStoryASalvageTellsNewKeysFromDroppedDeletesAfterAFailback(t *testing.T) {
-	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
-		l.victim = home
+	tellOfDroppedDeletes(t, func(l *orderLog, home *site, drop func(...string)) {
 		canceled := []string{"canceled", "canceled-and-written-after", "canceled-and-written-before"}
 		for _, name := range canceled {
 			l.placeAndWait(name)
 		}
-		l.dropDeletesByOverflow(home, canceled...)
+		drop(canceled...)
 		for _, name := range []string{"canceled-and-written-before", "new", "new-and-written-after"} {
 			l.placeAndWait(name)
 		}
@@ -273,11 +301,24 @@ func TestStoryASalvageTellsNewKeysFromDroppedDeletesAfterAFailback(t *testing.T)
 	})
 }
 
+// Neither copy has either key when the salvage runs.
+func TestStoryASalvageListsTheDroppedDeletesOfAnExpiredCouponAndAQueuedOrder(t *testing.T) {
+	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.mustRun(l.watched().Home, "coupon", kv.Op{Kind: kv.Put, Value: []byte("10% off"), TTL: time.Minute})
+		l.placeAndWait("kept")
+		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
+		l.wait(5 * time.Second)
+		l.mustRun(l.watched().Home, "queued", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+		l.dropDeletesByOverflow(home, "coupon", "queued")
+		l.wait(time.Minute)
+		list := l.salvageOf(home)
+		l.must(slices.Equal(list.deleted, []string{"coupon", "queued"}) && slices.Contains(list.written, "queued"), "the salvage lists %+v", list)
+	})
+}
+
 // A voucher that is redeemed by deleting it has then been redeemed twice.
 func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenDeletedSince(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "copies-3", Symptom: `the salvage lists the deletes \[\]`}) {
-		return
-	}
 	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
 		l.victim = home
 		l.placeAndWait("voucher")
@@ -290,9 +331,6 @@ func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenDeletedSince(t *testin
 }
 
 func TestStoryASalvageListsADroppedWriteThatExpiredBeforeAnOverflow(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "ledger-2", Symptom: `the salvage leaves out the expired write`}) {
-		return
-	}
 	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
 		l.victim = home
 		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }

@@ -61,13 +61,17 @@ func withoutKept(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite) (_ []f
 		recorded.At = kv.MaxTimestamp
 	}
 	var asked []eval.ListedKey
-	kept := map[string]bool{}
+	type write struct { // A key can have several.
+		key     string
+		version kv.Version
+	}
+	kept := map[write]bool{}
 	for _, row := range rows {
 		p := keyspace.PositionOf(row.Key)
 		uncompared := slices.ContainsFunc(w.BoundaryEntries, func(b fleet.BoundaryEntry) bool { return b.IsUncompared(p) })
 		if uncompared || !recorded.Drops(p, row.Version) {
 			asked = append(asked, eval.ListedKey{Position: p, Key: row.Key, Version: row.Version, Doubtful: uncompared})
-			kept[string(row.Key)] = true
+			kept[write{string(row.Key), row.Version}] = true
 		}
 	}
 	lacking, ok := askRanges(t, w.home, asked, func(keys []eval.ListedKey) eval.Control {
@@ -77,16 +81,16 @@ func withoutKept(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite) (_ []f
 		return rows, false
 	}
 	for _, k := range lacking {
-		delete(kept, string(k.Key))
+		delete(kept, write{string(k.Key), k.Version})
 	}
-	return slices.DeleteFunc(rows, func(row fleet.DroppedWrite) bool { return kept[string(row.Key)] }), true
+	return slices.DeleteFunc(rows, func(row fleet.DroppedWrite) bool { return kept[write{string(row.Key), row.Version}] }), true
 }
 
 // salvageDeletes lists a page of the keys that the home has, and that a retired copy may have deleted. The page has no
 // Next at the end of the span.
 func salvageDeletes(t *actor.Task, w retiredPart, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
 	page := fleet.SalvagePage{Partial: true}
-	list := &eval.ListKeys{Comparison: w.comparison(), Bounds: w.bounds}
+	list := &eval.ListKeys{Comparison: w.comparison(), Bounds: w.bounds, Stray: w.Stray}
 	list.Bounds.Table = w.home.Table
 	if cursor.Home == w.home.Table { // A place means nothing in another copy.
 		list.Place = cursor.Place

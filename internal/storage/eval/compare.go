@@ -6,7 +6,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// Where no backlog says what was dropped, a salvage compares the retired copy with the home, in both directions.
+// Where no backlog or delete log says what was dropped, a salvage compares the retired copy with the home, in both directions.
 // The home says which of the copy's rows it may never have had (FindRows). A delete leaves no row, so the home also
 // lists its older keys (ListKeys), and the copy says which of those it lacks (FindKeys).
 
@@ -29,6 +29,7 @@ type ListKeys struct {
 	Comparison
 	Bounds keyspace.Bounds
 	Place  []byte // From the last page.
+	Stray  bool   `json:",omitempty"` // The retired copy may have served after the span had moved.
 }
 
 // FindKeys asks a retired range which of some keys it has deleted.
@@ -100,16 +101,19 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 		return answer, nil
 	}
 	mayBeAdopted := l.Retired > 1 && !span.Gaps.covers(l.Retired, span.Role.LossEpoch) // No adoption begins the first epoch.
+	// After a failover, Row.Carried says only whether a key is older than that. A later home may have had any other too.
+	mayHaveHadAny := l.Stray && span.Role.LossEpoch != 0 && l.Retired >= span.Role.LossEpoch
 	var page Effects
 	answer.Place, err = e.view.reader.Dump(bounds, l.Place, comparedPage, &page)
 	for _, c := range page.Changes {
 		writtenSince := span.Role.Epoch > l.Retired && c.Row.Version > span.Backlog.Start
-		createdSince := writtenSince && !c.Row.Carried || l.Retired < span.Role.LossEpoch && !e.isInherited(c.Row)
+		carried := c.Row.Carried || writtenSince && mayHaveHadAny
+		createdSince := writtenSince && !carried || l.Retired < span.Role.LossEpoch && !e.isInherited(c.Row)
 		if createdSince || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.
 			continue
 		}
 		doubtful := writtenSince || mayBeAdopted || span.Gaps.inherited(c.Row.Version, l.Retired)
-		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Doubtful: doubtful, Carried: c.Row.Carried})
+		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Doubtful: doubtful, Carried: carried})
 	}
 	return answer, err
 }

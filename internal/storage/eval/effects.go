@@ -58,7 +58,10 @@ const (
 	effectsHaveKept
 	effectsClearOwnIDSlot
 	effectsHaveLasting // Each record of an undated ID is followed by whether it is Lasting.
-	effectsFlags       = 1<<iota - 1
+	effectsClearFirstDeletes
+	effectsClearSecondDeletes
+	effectsLogDeletes // DeleteLogEffects.Gone comes last.
+	effectsFlags      = 1<<iota - 1
 )
 
 // A Retry is the record of one answered write.
@@ -95,6 +98,8 @@ type Effects struct {
 
 	DropKept bool     // The cut has ended.
 	Kept     []Change // Rows as they were at Meta.Span.Cut.
+
+	DeleteLog DeleteLogEffects
 }
 
 // AppendRow appends the encoding of a row. It must come last in its buffer.
@@ -145,7 +150,9 @@ func AppendEffects(b []byte, e *Effects) []byte {
 	haveLasting := slices.ContainsFunc(e.Retries, func(r Retry) bool { return r.Lasting })
 	b = codec.AppendUint(AppendMeta(b, e.Meta), codec.Flag(e.ClearSlot, effectsClearSlot)|codec.Flag(e.Ship, effectsShip)|codec.Flag(e.Trim, effectsTrim)|
 		codec.Flag(e.DropKept, effectsDropKept)|codec.Flag(len(e.Kept) > 0, effectsHaveKept)|
-		codec.Flag(e.ClearOwnIDSlot, effectsClearOwnIDSlot)|codec.Flag(haveLasting, effectsHaveLasting))
+		codec.Flag(e.ClearOwnIDSlot, effectsClearOwnIDSlot)|codec.Flag(haveLasting, effectsHaveLasting)|
+		codec.Flag(e.DeleteLog.Clear[0], effectsClearFirstDeletes)|codec.Flag(e.DeleteLog.Clear[1], effectsClearSecondDeletes)|
+		codec.Flag(e.DeleteLog.Add, effectsLogDeletes))
 	b = codec.AppendUint(e.appendChanges(b, e.Changes), len(e.Retries))
 	for i := range e.Retries {
 		retry := &e.Retries[i]
@@ -156,6 +163,9 @@ func AppendEffects(b []byte, e *Effects) []byte {
 	}
 	if len(e.Kept) > 0 {
 		b = e.appendChanges(b, e.Kept)
+	}
+	if e.DeleteLog.Add {
+		b = e.appendChanges(b, e.DeleteLog.Gone)
 	}
 	return b
 }
@@ -190,6 +200,10 @@ func (e *Effects) Parse(b []byte) error {
 	e.ClearOwnIDSlot = flags&effectsClearOwnIDSlot != 0
 	if e.DropKept, e.Kept = flags&effectsDropKept != 0, nil; flags&effectsHaveKept != 0 {
 		e.Kept = e.readChanges(r, nil)
+	}
+	e.DeleteLog = DeleteLogEffects{Clear: [...]bool{flags&effectsClearFirstDeletes != 0, flags&effectsClearSecondDeletes != 0}}
+	if flags&effectsLogDeletes != 0 {
+		e.DeleteLog.Add, e.DeleteLog.Gone = true, e.readChanges(r, nil)
 	}
 	return r.Finish()
 }

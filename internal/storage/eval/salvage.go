@@ -38,8 +38,9 @@ type Salvaged struct {
 
 // A place starts with what is being read.
 const (
-	inRows    byte = iota // The reader's own place follows.
-	inBacklog             // A clock follows, and how many changes of the next entry have been listed.
+	inRows      byte = iota // The reader's own place follows.
+	inBacklog               // A clock follows, and how many changes of the next entry have been listed.
+	inDeleteLog             // See deleteLogPlace.
 )
 
 const (
@@ -54,7 +55,7 @@ func backlogPlace(after kv.Timestamp, listed int) []byte {
 	return codec.AppendUint(codec.AppendInt([]byte{inBacklog}, after), listed)
 }
 
-// salvage lists first the rows that stand in for lost entries, then the backlog.
+// salvage lists first the delete log and the rows, which stand in for lost entries, and then the backlog.
 func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	span := &e.batch.Meta.Span
 	cut, floor := max(s.Cut, span.Backlog.Start), span.Backlog.Floor
@@ -70,6 +71,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if s.Stray || s.Whole && !span.Backlog.followed() {
 		floor = e.batch.Meta.Clock
 	}
+	logged := span.DeleteLog.windowFor(s, cut, max(cut, floor))
 	size := salvagePage
 	if s.Ahead {
 		cut, floor, size = 0, kv.MaxTimestamp, comparedPage
@@ -81,17 +83,25 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut}
 	answer.Uncertain = wentBack || misdirected
 	trimmedBeyondCut := min(span.Backlog.Floor, span.Backlog.Last) > cut
-	answer.LacksDeletes = trimmedBeyondCut || misdirected || s.Ahead || s.Whole
+	answer.LacksDeletes = trimmedBeyondCut && !span.DeleteLog.covers(cut) || misdirected || s.Ahead || s.Whole
 	place := codec.NewReader(s.Place)
+	part := inRows
+	if place.More() {
+		part = byte(place.Uint())
+	} else if logged.upTo != 0 {
+		part = inDeleteLog
+	}
 	switch {
 	case !answer.Retired:
-	case place.More() && byte(place.Uint()) == inBacklog:
+	case part == inBacklog:
 		after := kv.Timestamp(place.Int())
 		listed := int(place.UintUpTo(math.MaxInt32))
 		err = e.salvageBacklog(&answer, s.Bounds, after, listed)
 		if s.Stray && err == nil {
-			answer.Writes, err = e.lastingDeletes(answer.Writes)
+			answer.Writes, err = e.lastingDeletes(answer.Writes, logged)
 		}
+	case answer.Partial && part == inDeleteLog:
+		err = e.salvageDeleteLog(&answer, s.Bounds, logged, place)
 	case answer.Partial:
 		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, BoundaryEntries: s.BoundaryEntries}, floor, place.Rest(), size)
 		if s.Stray && answer.Place[0] == inBacklog {
@@ -187,13 +197,14 @@ func (e *Evaluator) salvageBacklog(answer *Salvaged, wanted keyspace.Bounds, aft
 	return nil
 }
 
-// lastingDeletes returns those of some writes that deleted a key which still has no row.
-func (e *Evaluator) lastingDeletes(writes []fleet.DroppedWrite) (deletes []fleet.DroppedWrite, _ error) {
+// lastingDeletes returns those of some writes that deleted a key which still has no row, and that the delete log has not listed.
+func (e *Evaluator) lastingDeletes(writes []fleet.DroppedWrite, logged deleteWindow) (deletes []fleet.DroppedWrite, _ error) {
 	for _, w := range writes {
-		if !w.Deleted {
+		p := keyspace.PositionOf(w.Key)
+		if !w.Deleted || logged.has(p, w.Version) {
 			continue
 		}
-		_, found, err := e.view.row(keyspace.PositionOf(w.Key), w.Key)
+		_, found, err := e.view.row(p, w.Key)
 		if err != nil {
 			return nil, err
 		}

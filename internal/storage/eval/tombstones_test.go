@@ -92,7 +92,7 @@ func TestASalvageOfAStrayListsTheDeletesInItsBacklog(t *testing.T) {
 	r.batch(command(remove("deleted")), command(remove("recreated")))
 	r.write("recreated", "again")
 	listed, _ := r.retireAndSalvage(eval.Salvage{Cut: cut, Stray: true})
-	if want := []string{"deleted deleted=true", "recreated deleted=false"}; !slices.Equal(listed, want) {
+	if want := []string{"deleted deleted=true", "recreated deleted=false", "recreated deleted=true"}; !slices.Equal(listed, want) {
 		t.Errorf("got %q, want %q", listed, want)
 	}
 }

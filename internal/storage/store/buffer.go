@@ -30,6 +30,8 @@ type buffer struct {
 	backlog []shipped
 	floor   kv.Timestamp // Up to which the backlog was trimmed,
 	trimmed bool         // if it was.
+
+	deletes bufferedDeletes
 }
 
 type slotted struct {
@@ -74,6 +76,7 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 	if e.Ship {
 		b.backlog = append(b.backlog, shipped{e.Meta.Clock, encoded})
 	}
+	b.size += b.deletes.add(e) * itemOverhead
 	b.size += len(encoded) + (b.changes.length+b.retries.length-items+len(e.Kept))*itemOverhead
 }
 

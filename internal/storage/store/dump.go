@@ -22,7 +22,7 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 			e.start = place
 		}
 		switch sec := section(e.start[0]); {
-		case sec == sectionBacklog || sec == sectionKept:
+		case sec >= sectionBacklog || sec == sectionKept:
 		case sec == sectionExpiries:
 			err = s.Settle(bounds) // Only the tree has records in order. Paging through the rows has kept the buffer small.
 		case bytes.Compare(e.end, place) <= 0:

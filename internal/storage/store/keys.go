@@ -22,6 +22,7 @@ import (
 //	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
 //	sectionPacks + n   table, first position, … → those of dated IDs; see pack
 //	sectionBacklog      table, first position, clock → eval.Effects
+//	sectionDeletes + n table, position, version, key → nothing for a delete, or else eval.Row; slot n of an eval.DeleteLog
 //
 // Data keys name no range, so a split moves nothing. It only copies the backlog, and cuts a few packs.
 type section byte
@@ -36,6 +37,7 @@ const (
 	sectionRetries  section = 0x20
 	sectionPacks    section = 0x28
 	sectionBacklog  section = 0x30
+	sectionDeletes  section = 0x31
 )
 
 const dataPrefixSize = 1 + 4 + 8
@@ -77,12 +79,12 @@ func extentOf(s section, b keyspace.Bounds) extent {
 
 // extentsOf returns all the data within bounds, in key order.
 func extentsOf(b keyspace.Bounds) []extent {
-	return append(extentsBeforeBacklog(b), extentOf(sectionBacklog, b))
+	return append(append(extentsBeforeBacklog(b), extentOf(sectionBacklog, b)), deleteLogExtents(b)...)
 }
 
 // exportedExtents leaves out of extentsOf what copyBacklogAhead may have put there, which other replicas need not have.
 func exportedExtents(b keyspace.Bounds) []extent {
-	return append(extentsBeforeBacklog(b), extent{backlogKey(b, 0), backlogKey(b, -1)})
+	return append(append(extentsBeforeBacklog(b), extent{backlogKey(b, 0), backlogKey(b, -1)}), deleteLogExtents(b)...)
 }
 
 func extentsBeforeBacklog(b keyspace.Bounds) []extent {

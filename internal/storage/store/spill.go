@@ -91,6 +91,7 @@ func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batc
 	s.writeKept(batch, bounds, b)
 	s.writeRetries(batch, bounds, b)
 	s.writeBacklog(batch, h, bounds, b)
+	s.writeDeleteLog(batch, bounds, &b.deletes)
 	if also != nil {
 		if err := also(batch); err != nil {
 			return err

@@ -132,7 +132,7 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 			"or lack what a later failover dropped.")
 	case all.Partial:
 		a.progress("The backlog had overflowed, or a home went back to older data, " +
-			"so from that time only each key's last value is listed.")
+			"so values of that time that were overwritten are not listed.")
 	}
 	if len(all.MaybeDeleted) > 0 {
 		a.progress("The home may have lost the deletes of the keys that are listed as maybe deleted. But those keys can " +

@@ -19,6 +19,7 @@ type contents struct {
 	kept    map[string]eval.Row // For a backup.
 	records map[recordName]record
 	backlog []kv.Timestamp // The clocks of the entries that are kept for a standby.
+	deletes [eval.DeleteSlots][]eval.Change
 }
 
 type recordName struct {
@@ -35,7 +36,10 @@ func newContents() contents {
 }
 
 func (c contents) clone() contents {
-	return contents{maps.Clone(c.rows), maps.Clone(c.kept), maps.Clone(c.records), slices.Clone(c.backlog)}
+	for slot := range c.deletes {
+		c.deletes[slot] = slices.Clone(c.deletes[slot])
+	}
+	return contents{maps.Clone(c.rows), maps.Clone(c.kept), maps.Clone(c.records), slices.Clone(c.backlog), c.deletes}
 }
 
 // after returns the contents once an entry has been applied.
@@ -77,6 +81,13 @@ func (c contents) after(e *eval.Effects) contents {
 	if e.Ship {
 		c.backlog = append(c.backlog, e.Meta.Clock)
 	}
+	for slot, cleared := range e.DeleteLog.Clear {
+		if cleared {
+			c.deletes[slot] = nil
+		}
+	}
+	filling := e.Meta.Span.DeleteLog.Slot
+	c.deletes[filling] = slices.AppendSeq(c.deletes[filling], e.LoggedDeletes())
 	return c
 }
 
@@ -87,6 +98,9 @@ func (c contents) within(b keyspace.Bounds) contents {
 	maps.DeleteFunc(c.rows, outside)
 	maps.DeleteFunc(c.kept, outside)
 	maps.DeleteFunc(c.records, func(name recordName, _ record) bool { return !b.Contains(b.Table, name.position) })
+	for slot := range c.deletes {
+		c.deletes[slot] = slices.DeleteFunc(c.deletes[slot], func(d eval.Change) bool { return !b.Contains(b.Table, d.Position) })
+	}
 	return c
 }
 
@@ -133,6 +147,27 @@ func (n *node) check(l *rangeLog) {
 	}
 	if !slices.Equal(backlog, want.backlog) {
 		r.failf("a wrong read: the backlog has the entries %v, and not %v", backlog, want.backlog)
+	}
+	if r.IntN(4) == 0 { // It empties the write buffer.
+		n.checkDeleteLog(bounds, want)
+	}
+}
+
+func (n *node) checkDeleteLog(bounds keyspace.Bounds, want contents) {
+	describe := func(c eval.Change) string { return fmt.Sprint(string(c.Key), " ", c.Deleted, " ", describeRow(c.Row)) }
+	for slot, changes := range want.deletes {
+		var got, wanted []string
+		for _, c := range changes {
+			wanted = append(wanted, describe(c))
+		}
+		for c, err := range n.store.LoggedDeletes(bounds, slot, eval.Change{}) {
+			n.run.must(err)
+			got = append(got, describe(c))
+		}
+		slices.Sort(got)
+		if slices.Sort(wanted); !slices.Equal(got, wanted) {
+			n.run.failf("a wrong read of slot %d of the delete log: got %q, and not %q", slot, got, wanted)
+		}
 	}
 }
 

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+func deleteSection(slot int) section { return sectionDeletes + section(slot) }
+
+func deleteLogKey(b []byte, slot int, table keyspace.TableID, c *eval.Change) []byte {
+	return append(codec.AppendWord(dataKey(b, deleteSection(slot), table, c.Position, nil), uint64(c.Row.Version)), c.Key...)
+}
+
+func deleteLogExtents(b keyspace.Bounds) (extents []extent) {
+	for slot := range eval.DeleteSlots {
+		extents = append(extents, extentOf(deleteSection(slot), b))
+	}
+	return extents
+}
+
+// bufferedDeletes are a write buffer's part of a delete log. What a standby confirms in time never reaches the tree.
+type bufferedDeletes [eval.DeleteSlots]struct {
+	cleared bool // What the slot had before these is void.
+	changes []eval.Change
+}
+
+// add takes an entry, and returns how many changes that has added.
+func (d *bufferedDeletes) add(e *eval.Effects) (added int) {
+	for slot, cleared := range e.DeleteLog.Clear {
+		if cleared {
+			d[slot].cleared, d[slot].changes = true, nil
+		}
+	}
+	filling := &d[e.Meta.Span.DeleteLog.Slot]
+	for c := range e.LoggedDeletes() {
+		filling.changes = append(filling.changes, c)
+		added++
+	}
+	return added
+}
+
+func (s *Store) writeDeleteLog(batch *pebble.Batch, bounds keyspace.Bounds, d *bufferedDeletes) {
+	for slot := range d {
+		if d[slot].cleared {
+			s.deleteExtent(batch, extentOf(deleteSection(slot), bounds))
+		}
+		for i := range d[slot].changes {
+			c := &d[slot].changes[i]
+			s.key, s.value = deleteLogKey(s.key[:0], slot, bounds.Table, c), s.value[:0]
+			if !c.Deleted {
+				s.value = eval.AppendRow(s.value, c.Row)
+			}
+			batch.Set(s.key, s.value, nil)
+		}
+	}
+}
+
+// LoggedDeletes implements eval.Reader. Only a salvage reads the log, and a retired range's buffer no longer fills.
+func (s *Store) LoggedDeletes(bounds keyspace.Bounds, slot int, from eval.Change) iter.Seq2[eval.Change, error] {
+	return func(yield func(eval.Change, error) bool) {
+		if err := s.Settle(bounds); err != nil {
+			yield(eval.Change{}, err)
+			return
+		}
+		keys := extentOf(deleteSection(slot), bounds)
+		if start := deleteLogKey(nil, slot, bounds.Table, &from); bytes.Compare(start, keys.end) >= 0 {
+			return
+		} else if bytes.Compare(start, keys.start) > 0 {
+			keys.start = start
+		}
+		for pair, err := range s.pairs(keys) {
+			var c eval.Change
+			if err == nil {
+				c, err = parseLoggedDelete(pair)
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
+func parseLoggedDelete(pair pair) (eval.Change, error) {
+	p, rest := splitDataKey(pair.key)
+	r := codec.NewReader(rest)
+	c := eval.Change{Position: p, Row: eval.Row{Version: kv.Version(r.Word())}, Key: r.Rest(), Deleted: len(pair.value) == 0}
+	err := r.Err()
+	if !c.Deleted && err == nil {
+		c.Row, err = eval.ParseRow(pair.value)
+	}
+	return c, corrupt(err)
+}
