@@ -117,11 +117,37 @@ func (s *stage) askFailoverAllowing(ctx context.Context, node adminapi.Client, n
 // failOver returns once the cell's keys take writes elsewhere.
 func (s *stage) failOver(name string) { s.finishFailover(name, time.Now()) }
 
+// failOverToColdStandby demands that the failover is refused until it accepts an unknown loss. It still allows little more
+// than the lag that a dry run states.
+func (s *stage) failOverToColdStandby(name string) {
+	s.expectRefusalAs(adminapi.CodeUnknownLoss, name, time.Hour)
+	s.finishFailoverBy(name, time.Now(), func(ctx context.Context, node adminapi.Client, name string) error {
+		req := adminapi.FailoverRequest{Cell: name, MaxLoss: math.MaxInt64, AcceptUnknown: true, DryRun: true}
+		plan, err := s.recorder.Failover(ctx, node, req)
+		if err != nil {
+			return err
+		}
+		req.MaxLoss, req.DryRun = 0, false
+		for _, stream := range slices.DeleteFunc(slices.Clone(plan.Streams), adminapi.StreamStatus.OfJobs) {
+			if stream.Lag == nil {
+				return fmt.Errorf("the dry run states no lag for %s", stream.Standby)
+			}
+			req.MaxLoss = max(req.MaxLoss, stream.Lag.Duration()+fleet.LeaseWait+lossAllowance)
+		}
+		_, err = s.recorder.Failover(ctx, node, req)
+		return err
+	})
+}
+
 // finishFailover is failOver, for one that may have been asked for before.
 func (s *stage) finishFailover(name string, began time.Time) {
+	s.finishFailoverBy(name, began, s.askFailover)
+}
+
+func (s *stage) finishFailoverBy(name string, began time.Time, ask func(context.Context, adminapi.Client, string) error) {
 	end := s.note("fail over", []string{name})
 	s.failedOver = true
-	s.insist("fail over "+name, s.cellsBut(name), func(ctx context.Context, node adminapi.Client) error { return s.askFailover(ctx, node, name) })
+	s.insist("fail over "+name, s.cellsBut(name), func(ctx context.Context, node adminapi.Client) error { return ask(ctx, node, name) })
 	s.expectAppends(s.callers[slices.Index(s.callerNames(), outside)], s.listsOf(name))
 	end()
 	s.measureIn("seconds from the failover command until every key took a write", time.Since(began).Seconds(), new(failoverTarget.Seconds()))
@@ -129,10 +155,14 @@ func (s *stage) finishFailover(name string, began time.Time) {
 
 // expectRefusal asks for a failover that allows less loss than there could be.
 func (s *stage) expectRefusal(name string, maxLoss time.Duration) {
+	s.expectRefusalAs(adminapi.CodeTooMuchLoss, name, maxLoss)
+}
+
+func (s *stage) expectRefusalAs(code, name string, maxLoss time.Duration) {
 	defer s.note(fmt.Sprintf("with --max-loss=%v, try to fail over", maxLoss), []string{name})()
 	s.insist("have a failover refused", s.cellsBut(name), func(ctx context.Context, node adminapi.Client) error {
 		_, err := s.recorder.Failover(ctx, node, adminapi.FailoverRequest{Cell: name, MaxLoss: maxLoss})
-		if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Code == adminapi.CodeTooMuchLoss {
+		if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Code == code {
 			return nil
 		} else if err == nil {
 			s.must(fmt.Errorf("a failover of %s went ahead with --max-loss=%v", name, maxLoss))

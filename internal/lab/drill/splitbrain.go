@@ -30,7 +30,7 @@ var splitBrain = Drill{
 			newHome := s.standbyOf(home)
 			s.isolate(home)
 			reopen := s.restartWithout(newHome, home, s.cellsBut(home)...)
-			reopen(func() { s.failOver(home) })
+			reopen(func() { s.failOverToColdStandby(home) })
 			s.expectKeysOf(s.cells()...)
 			s.hold(s.Duration)
 			s.bringBack(home)

@@ -144,10 +144,6 @@ func (d *actorLoop) Roster() (addrs []string, nodes int) {
 
 func (d *actorLoop) CellMap() *cell.Map { return d.process.member.known }
 
-func (d *actorLoop) StreamsTrustEpoch() cell.TrustEpoch {
-	return d.process.member.known.TrustEpochOfTable(fleet.StreamTable)
-}
-
 func (d *actorLoop) TrustEpoch() cell.TrustEpoch { return d.process.member.known.Group().TrustEpoch }
 
 // Boots adds the node to each, since a machine here only counts its own.

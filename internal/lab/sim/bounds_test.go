@@ -41,22 +41,38 @@ func restartAll(s *site) {
 	s.each((*machine).start)
 }
 
+// failOverToColdStandby demands that only an operator who accepts an unknown loss is obeyed, and that the failover still
+// states each stream's lag and cut-off.
+func (sc *scene) failOverToColdStandby(s *site) {
+	for _, stream := range sc.failOverBlindly(s).Streams {
+		sc.must(stream.OfJobs() || stream.Lag != nil && !stream.CutOff.IsZero(), "the failover says %+v", stream)
+	}
+}
+
 func TestStoryALossIsBoundedAfterRestartsWhateverTheClocksSay(t *testing.T) {
-	for name, strike := range map[string]func(*scene){
-		"the standby loses power": func(sc *scene) { sc.survivorsDo(powerCycle) },
-		"everything restarts":     func(sc *scene) { sc.survivorsDo(restartAll); restartAll(sc.directory) },
-		"every leader dies": func(sc *scene) {
+	for name, c := range map[string]struct {
+		strike func(*scene)
+		cold   bool
+	}{
+		"the standby loses power": {func(sc *scene) { sc.survivorsDo(powerCycle) }, true},
+		"everything restarts":     {func(sc *scene) { sc.survivorsDo(restartAll); restartAll(sc.directory) }, true},
+		"every leader dies": {strike: func(sc *scene) {
 			sc.receiver().cutPower()
 			sc.directory.cellLeader().cutPower()
-		},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfFleet(t, plainFleet(), func(sc *scene) {
 				sc.fallBehind()
-				strike(sc)
+				c.strike(sc)
 				sc.wait(5 * time.Second)
 				sc.mustRefuse(sc.home, 25*time.Second, adminapi.CodeTooMuchLoss)
-				sc.failOver(sc.home, time.Minute)
+				if c.cold {
+					sc.mustRefuseFailover(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: 25 * time.Second, AcceptUnknown: true}, adminapi.CodeTooMuchLoss)
+					sc.failOverToColdStandby(sc.home)
+				} else {
+					sc.failOver(sc.home, time.Minute)
+				}
 			})
 		})
 	}

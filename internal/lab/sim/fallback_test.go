@@ -128,8 +128,13 @@ func TestStoryAJobOutlivesAHomeThatHasGoneOnWithoutItsStandby(t *testing.T) {
 				sc.swapOutage(sc.home, sc.standby)
 
 				// An operator who gives the home up first does not empty the span.
-				_, err := sc.operator.awaitFailover(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true})
-				sc.must(err == nil, "the partial failover ended in %v", err)
+				partial := adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true}
+				if slices.ContainsFunc(sc.chronicle.Map.Spans, func(s fleet.Span) bool { return s.Home.Cell == sc.home.name && s.Standby != nil }) {
+					sc.mustRefuseFailover(partial, adminapi.CodeUnknownLoss) // That standby has started cold.
+					partial.AcceptUnknown = true
+				}
+				_, err := sc.operator.awaitFailover(partial)
+				sc.must(err == nil && sc.jobShard(service).Home.Cell == sc.home.name, "the partial failover ended in %v", err)
 				sc.forget(sc.home)
 				reply := sc.mustFallBack(failoverAtAnyCost(sc.home))
 				sc.must(slices.ContainsFunc(reply.Streams, adminapi.StreamStatus.OfJobs), "the failover does not name the jobs: %+v", reply)

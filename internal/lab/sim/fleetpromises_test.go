@@ -156,7 +156,7 @@ func TestStoryAStandbyKeepsWhatItReportedThroughAPowerCut(t *testing.T) {
 		sc.home.destroy()
 		powerCycle(sc.standby)
 		sc.wait(2 * time.Second)
-		sc.failOver(sc.home, anyLoss)
+		sc.failOverToColdStandby(sc.home)
 		sc.must(len(sc.serve(sc.read(false)).Items) > 0, "the write is gone")
 	})
 }

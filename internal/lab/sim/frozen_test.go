@@ -132,7 +132,7 @@ func TestStoryAMachineThatHasJustWokenUnderstatesNoLag(t *testing.T) {
 		frozen.resume()
 		dead := sc.now - cutAt
 		sc.runActor(sc.standby, func(t *actor.Task) {
-			if report, err := stream.Report(t, sc.standby.name, id, 0, nil, nil); err == nil && report.Lag < dead {
+			if report, err := stream.Report(t, sc.standby.name, id, 0, nil, stream.Clocks{}); err == nil && report.Lag < dead {
 				sc.failf("lag understated: it was given as %v, after the link had been dead for %v", report.Lag, dead)
 			}
 		})

@@ -104,7 +104,7 @@ func (sc *scene) buffered() int {
 	var report fleet.StreamReport
 	sc.runActor(sc.standby, func(t *actor.Task) {
 		var err error
-		report, err = stream.Report(t, sc.standby.name, id, 0, nil, nil)
+		report, err = stream.Report(t, sc.standby.name, id, 0, nil, stream.Clocks{})
 		if err != nil {
 			sc.failf("the receiver gave no report: %v", err)
 		}

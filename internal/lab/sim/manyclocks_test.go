@@ -9,7 +9,7 @@ import (
 
 // docs/cells.md says that a standby's lag is stored on the clocks of its own replicas and of the directory's leader, and
 // "is unknown only if neither the stream nor the directory now runs on one of those machines, or both machines have been
-// rebooted". The directory is not touched here, so a failover must always be able to state its loss.
+// rebooted". The directory is not touched here, so a failover must always be able to state its lag.
 func TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes(t *testing.T) {
 	settings := plainFleet()
 	settings.cell.nodes = 30
@@ -26,7 +26,7 @@ func TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes(t *testing.T) {
 			m.start()
 		}
 		sc.wait(8 * time.Second)
-		sc.failOver(sc.home, time.Minute)
+		sc.failOverToColdStandby(sc.home)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -131,9 +130,6 @@ func TestStoryAFailoverSaysThatJobsMayBeLostIfTheRestoredStandbyWasOutOfSight(t 
 }
 
 func TestStoryAFailoverSaysThatJobsMayBeLostIfBothCellsWereOutOfSight(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "probe-2", Symptom: `the failover says`}) {
-		return
-	}
 	tellOfStandbyOutOfSight(t, func(sc *scene) []*site { return []*site{sc.standby, sc.home} })
 }
 

@@ -75,7 +75,7 @@ func (sc *scene) saturateBothWays(multiple, valueSize int) (spans []fleet.Span, 
 // lagOf asks the receiver of a span's stream.
 func (sc *scene) lagOf(span fleet.Span) (lag time.Duration) {
 	sc.runActor(sc.site(span.Standby.Cell), func(t *actor.Task) {
-		report, err := stream.Report(t, span.Standby.Cell, span.Standby.Stream, 0, nil, nil)
+		report, err := stream.Report(t, span.Standby.Cell, span.Standby.Stream, 0, nil, stream.Clocks{})
 		if err != nil || report.Lag == kv.LagUnknown {
 			sc.failf("the receiver gave the report %+v, %v", report, err)
 		}

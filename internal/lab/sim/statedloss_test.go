@@ -15,7 +15,12 @@ import (
 // See journal/5202-a-failover-dropped-more-than-it-stated.md.
 
 func TestStoryAStandbyThatIsDownDuringAFailoverServesOnlyWithAllThatWasStated(t *testing.T) {
-	for name, restored := range map[string]bool{"it returns on old disks": true, "it only restarts": false} {
+	for name, c := range map[string]struct{ unverified, restored bool }{
+		"it returns on old disks":                       {restored: true},
+		"it only restarts":                              {},
+		"it was unverified, and returns on older disks": {unverified: true, restored: true},
+		"it was unverified, and only restarts":          {unverified: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 				l.victim = standby
@@ -23,13 +28,17 @@ func TestStoryAStandbyThatIsDownDuringAFailoverServesOnlyWithAllThatWasStated(t 
 				goBack := standby.prepareRestore()
 				l.placeAndWait("late")
 				home.each((*machine).cutPower)
-				req := adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss}
+				if c.unverified {
+					powerCycle(standby)
+					l.wait(5 * time.Second)
+				}
+				req := adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: c.unverified}
 				l.operator.failOver(req, func(adminapi.Failover, error) {})
 				l.must(l.until(fleetPatience, func() bool { return l.watched().Phase == fleet.Fenced }), "the span was not fenced")
 				l.wait(fleet.LeaseWait / 2)
 				standby.each((*machine).cutPower)
 				l.wait(15 * time.Second)
-				if restored {
+				if c.restored {
 					goBack()
 				} else {
 					standby.each((*machine).start)
@@ -40,13 +49,16 @@ func TestStoryAStandbyThatIsDownDuringAFailoverServesOnlyWithAllThatWasStated(t 
 
 				req.Watch = true
 				f, err := l.operator.awaitFailover(req)
-				l.must(err == nil && slices.Contains(f.Opening, standby.name) == restored, "the failover says %+v: %v", f, err)
-				if restored {
+				l.must(err == nil && slices.Contains(f.Opening, standby.name) == c.restored, "the failover says %+v: %v", f, err)
+				if c.restored {
 					l.mustStayClosed(promoted)
 					l.mustWaitFor(promoted, fleet.CodeWentBack, "`cellstone cell adopt "+standby.name+"`")
 					l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: standby.name})
 				}
 				l.mustRun(promoted, "early", kv.Op{Kind: kv.Get})
+				if !c.restored {
+					l.mustBeAtHome(watchedOrder + "late")
+				}
 			})
 		})
 	}

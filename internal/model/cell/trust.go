@@ -36,16 +36,6 @@ func TermAfterTrust(term uint64, now time.Time) uint64 {
 	return uint64(epoch)*TermsPerTrust + term%TermsPerTrust
 }
 
-// TrustEpochOfTable returns the latest epoch of any range of a table.
-func (m *Map) TrustEpochOfTable(table keyspace.TableID) (latest TrustEpoch) {
-	for _, p := range m.Ranges {
-		if p.Bounds.Table == table {
-			latest = max(latest, p.TrustEpoch)
-		}
-	}
-	return latest
-}
-
 // LatestTrustEpoch returns the latest epoch of any range that the cell has or had.
 func (m *Map) LatestTrustEpoch() (latest TrustEpoch) {
 	for i := range m.Ranges {

@@ -74,3 +74,9 @@ func (rs Readings) With(r Reading) Readings {
 	rs = append(slices.DeleteFunc(slices.Clone(rs), r.sameClock), r)
 	return rs[max(0, len(rs)-maxReadings):]
 }
+
+// NearReadings were all taken within some time of each other, so they relate their clocks in both directions.
+type NearReadings struct {
+	Readings Readings      `json:"readings"`
+	Within   time.Duration `json:"within_ns"`
+}

@@ -144,6 +144,10 @@ type RetiredCopy struct {
 	// A new home that has less stays closed.
 	Stated kv.Timestamp `json:"stated,omitempty"`
 
+	// Fence is the revision that fenced the span, if that failover counted on NewHome to have all that it had confirmed. A new
+	// home that cannot show that stays closed too. See Verification.
+	Fence Revision `json:"fence,omitempty"`
+
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.
 	Cut      kv.Timestamp `json:"cut"`

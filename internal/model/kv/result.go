@@ -131,14 +131,14 @@ type Result struct {
 	// table says so after a write too.
 	DisksExhausted bool
 
-	// Cold says that the range may be on old disks, and has not been confirmed. Only the metadata range says so.
+	// Cold says that the range may be on old disks, and has not been confirmed. Only the metadata range and those of the streams say so.
 	Cold bool
 
 	// Serving says that the range is a home with followers, is not frozen, and has its lease. No other cell had then become
 	// the home when the command was sent. Only the answer to an internal command says so.
 	Serving bool
 
-	// Reopenings counts the times that the range has gone from cold to warm. Only the ranges of the table of jobs give it.
+	// Reopenings counts the times that the range has gone from cold to warm. Only the ranges of the jobs and the streams give it.
 	Reopenings uint32
 
 	// The rest are zero in a retry record, and in a cell that stands alone, but for

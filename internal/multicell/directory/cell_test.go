@@ -202,7 +202,6 @@ func (c *modelCell) methods() actor.Methods {
 func (c *modelCell) report() fleet.Report {
 	r := fleet.Report{RenewRequest: fleet.RenewRequest{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes, Run: c.run}
 	r.ReplicaLimit = c.replicaLimit
-	r.Uptime = c.w.now // Its disks are never put back.
 	for _, s := range c.known.Spans {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
 			continue
@@ -246,6 +245,7 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Backfill || c.backfilled(f.Table))
 	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
+	member.Verified = true // Its disks are never put back.
 	if ready && !c.uncounted && !s.HasCandidate() {
 		member.CountedIn = s.Revision
 	}

@@ -133,6 +133,10 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
 	a.noteGaps(func(s fleet.Span) bool { return showsGap(sightings[s.Standby.Cell], s) })
 	a.Streams = append(a.Streams, describeFallbacks(a.promoted)...)
+	if a.Loss, err = t.allow(a.Streams); err != nil { // A standby that is too far behind stays so, whatever else it has lost.
+		return a, err
+	}
+	a.noteUnverified(func(s fleet.Span) (sighting, bool) { return sightings[s.Standby.Cell], true })
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }
@@ -188,19 +192,24 @@ func tooMuchLoss(worst adminapi.StreamStatus, allowed time.Duration) error {
 }
 
 func unknownLoss(s adminapi.StreamStatus) error {
-	if s.Damaged {
-		format := "%s has lost some of the writes that it had copied, and nobody can tell which"
-		if s.OfJobs() {
-			format = "%s may have gone back to older data since it last heard from its home, so accepted jobs may be missing"
-		}
-		err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, format, s.Standby)
-		err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)
-		return err.Advise("Wait for %s to return, or accept a copy with gaps with --accept-unknown-loss.", s.Home)
+	var reason, accepted string
+	switch {
+	case s.Damaged && s.OfJobs():
+		reason, accepted = s.Standby+" has gone back to older data, so accepted jobs may be missing", "that"
+	case s.Damaged:
+		reason, accepted = s.Standby+" has lost some of the writes that it had copied, and nobody can tell which", "a copy with gaps"
+	case s.Unverified:
+		reason = s.Standby + " may have gone back to older data, and has yet to be compared with its home, " +
+			"so it may lack accepted jobs and writes that waited for it"
+		accepted = "that"
+	default:
+		reason = fmt.Sprintf("nobody can tell how far %s is behind, so --max-loss cannot be checked; it has every write up to %s, by the clocks of %s",
+			s.Standby, s.CutOff.Format(time.RFC3339), s.Home)
+		accepted = "the loss of all that came later"
 	}
-	err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, "nobody can tell how far %s is behind, so --max-loss cannot be checked; it has every write up to %s, by the clocks of %s",
-		s.Standby, s.CutOff.Format(time.RFC3339), s.Home)
+	err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, "%s", reason)
 	err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)
-	return err.Advise("Wait for %s to return, or accept the loss of all that came later with --accept-unknown-loss.", s.Home)
+	return err.Advise("Wait for %s to return, or accept %s with --accept-unknown-loss.", s.Home, accepted)
 }
 
 // DescribeSpans returns spans as operators see them.

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -30,20 +29,13 @@ type view struct {
 	renewed map[string]time.Duration       // By home: no lease from here was asked for later.
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
 
-	reached map[fleet.StreamID]peak
-	known   map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
-}
-
-// A peak is the highest watermark that a stream has reported.
-type peak struct {
-	watermark kv.Timestamp
-	first     time.Duration // When the stream first reported any.
+	known map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
 }
 
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		reached: map[fleet.StreamID]peak{}, known: map[string]*fleet.Map{},
+		known: map[string]*fleet.Map{},
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
@@ -62,11 +54,9 @@ type sighting struct {
 	spans   map[fleet.SpanID]fleet.SpanReport
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
-	uptime  time.Duration
 	slow    bool // The cell's calls to the directory are, but a poll can still come back in time.
 
 	directAt time.Duration // Of the last report that was not relayed.
-	unseenAt time.Duration // Of the last that showed the cell to be running while there was no recent account of its streams.
 
 	// lastStreams are that report's, while it is recent. A relayed report has none, and on a slow link both kinds arrive.
 	lastStreams map[fleet.StreamID]fleet.StreamReport
@@ -78,7 +68,6 @@ type sighting struct {
 
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
-	s.uptime = r.Uptime
 	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell) && r.RoundTrip < SlowPollPatience
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span
@@ -110,11 +99,11 @@ func (s sighting) aged(now time.Duration) sighting {
 func (v *view) observe(r fleet.Report) {
 	next := sight(r, v.now)
 	if last := v.cells[r.Cell]; !r.Relayed {
-		next.directAt, next.lastStreams, next.unseenAt = v.now, next.streams, last.unseenAt
+		next.directAt, next.lastStreams = v.now, next.streams
 	} else {
-		next.directAt, next.unseenAt = last.directAt, v.now
+		next.directAt = last.directAt
 		if v.now-last.directAt < liveFor {
-			next.lastStreams, next.unseenAt = last.lastStreams, last.unseenAt
+			next.lastStreams = last.lastStreams
 		}
 	}
 	next.enacted = map[fleet.SpanID]fleet.Revision{}
@@ -127,15 +116,6 @@ func (v *view) observe(r fleet.Report) {
 		}
 	}
 	v.cells[r.Cell] = next
-	for _, stream := range r.Streams {
-		last, reported := v.reached[stream.Stream]
-		if !reported {
-			last.first = v.now
-		}
-		if stream.Watermark > last.watermark {
-			v.reached[stream.Stream] = peak{watermark: stream.Watermark, first: last.first}
-		}
-	}
 }
 
 // follow takes in a change of the map.
@@ -156,13 +136,6 @@ func (v *view) follow(before, after *fleet.Map) {
 	for id := range old {
 		delete(v.revised, id)
 	}
-	streams := map[fleet.StreamID]bool{}
-	for _, s := range after.Spans {
-		for _, f := range s.Followers() {
-			streams[f.Stream] = true
-		}
-	}
-	maps.DeleteFunc(v.reached, func(id fleet.StreamID, _ peak) bool { return !streams[id] })
 }
 
 func (v *view) live(cellName string) bool {
@@ -205,7 +178,7 @@ type standing struct {
 	heard  bool // Of the stream.
 }
 
-func (s standing) ready() bool { return s.Ready && !s.stream.Broken }
+func (s standing) ready() bool { return s.Ready && s.Verified && !s.stream.Broken }
 
 func (s sighting) standing(span fleet.Span, f fleet.Follower) (st standing) {
 	st.stream, st.heard = s.streams[f.Stream]

@@ -29,9 +29,6 @@ type Cell interface {
 	// TrustEpoch returns that of the metadata range, as the node knows it.
 	TrustEpoch() cell.TrustEpoch
 
-	// StreamsTrustEpoch returns the latest of any range of fleet.StreamTable.
-	StreamsTrustEpoch() cell.TrustEpoch
-
 	// CellMap returns the cell's own map, as the node knows it.
 	CellMap() *cell.Map
 
@@ -80,13 +77,6 @@ type Manager struct {
 	started  time.Duration
 	run      uint64 // See fleet.Report.Run.
 
-	// upSince is when the oldest process that this span manager has briefed was started. It may be negative.
-	upSince time.Duration
-
-	// The streams' latest trust, and when this span manager first saw it. That bounds its age even if the clocks were put back.
-	trust     cell.TrustEpoch
-	trustSeen time.Duration
-
 	// These follow the record.
 	serial uint64
 	fleet  *fleet.Map
@@ -113,7 +103,7 @@ func Open(t *actor.Task, config Config) (*Manager, error) {
 		return nil, err
 	}
 	e := &Manager{
-		config: config, record: record, started: t.Now(), upSince: t.Now(),
+		config: config, record: record, started: t.Now(),
 		leases: newLeases(), renewed: map[string]time.Duration{}, grantors: map[string]*actor.Task{},
 		duties: map[fleet.SpanID]*duty{}, streams: map[fleet.StreamID]streamNews{},
 	}

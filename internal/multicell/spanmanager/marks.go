@@ -81,9 +81,7 @@ func (e *Manager) awaitsMarks(t *actor.Task) bool {
 func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary {
 	a, fetched := e.assignment(s, s.Home), e.marks.fetched
 	a.Marks, a.AwaitsMarks, a.AllMarks = e.marks.of(s), e.awaitsMarks(t), fetched
-	if a.Shipped = d.shipped; d.short {
-		a.Promoted = s.Epoch
-	}
+	a.Shipped, a.Promoted = d.promotion.shipped, max(a.Promoted, d.promotion.epoch)
 	sum := e.assignAll(t, a, &joinBarrier{span: s})
 	e.noteClosure(t, s, d, sum.closure)
 	d.began, d.report.MarksUnchecked = sum.began, !fetched

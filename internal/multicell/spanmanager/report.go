@@ -49,15 +49,7 @@ func (e *Manager) keepReporting(t *actor.Task) {
 
 func (e *Manager) report(t *actor.Task, renewRequest fleet.RenewRequest) fleet.Report {
 	report := fleet.Report{RenewRequest: renewRequest, Region: e.config.Region, Run: e.run, Strays: e.record.Value.Strays}
-	report.Uptime = t.Now() - e.upSince
 	report.WantsMarks = !e.marks.fetched
-	if epoch := e.config.Cell.StreamsTrustEpoch(); epoch != 0 {
-		if epoch != e.trust {
-			e.trust, e.trustSeen = epoch, t.Now()
-		}
-		trusted := kv.TimestampOf(time.Unix(int64(epoch), 0)) // An epoch is the second of the trust, or later.
-		report.Uptime = min(report.Uptime, max(t.Now()-e.trustSeen, t.Wall().Sub(trusted)))
-	}
 	report.Slow = e.leases.slowGrantors(t.LeaseNow())
 	report.RoundTrip = e.leases.slow[fleet.DirectoryCell].took
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
@@ -98,7 +90,11 @@ func (e *Manager) watchStreams(t *actor.Task) {
 		if e.streams[id].serial == e.serial {
 			m = nil
 		}
-		clocks := e.clocks.forStreamAt(stream.Address(e.config.Name, id).Position)
+		at := stream.Address(e.config.Name, id).Position
+		clocks := stream.Clocks{Latest: e.clocks.forStreamAt(at)}
+		if last, heard := e.streams[id]; !heard || last.Lag == kv.LagUnknown {
+			clocks.Near = e.clocks.nearStreamAt(t, at)
+		}
 		var err error
 		if news.StreamReport, err = stream.Report(t, e.config.Name, id, news.serial, m, clocks); err == nil {
 			latest[id] = news

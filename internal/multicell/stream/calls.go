@@ -49,7 +49,7 @@ type request struct {
 	Serial uint64     `json:"serial,omitempty"`
 	Map    *fleet.Map `json:"map,omitempty"`
 
-	Clocks fleet.Readings `json:"clocks,omitempty"`
+	Clocks Clocks `json:"clocks,omitzero"`
 
 	Copy     keyspace.TableID  `json:"copy,omitempty"`
 	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
@@ -65,14 +65,14 @@ type request struct {
 
 // Report asks a stream's receiver how far it has come. If m is not nil, the
 // receiver also learns of it. It will leave marks on the clocks that have been read.
-func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, clocks fleet.Readings) (fleet.StreamReport, error) {
+func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, clocks Clocks) (fleet.StreamReport, error) {
 	return actor.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Map: m, Clocks: clocks}, time.Second)
 }
 
 func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
 	if p := d.post(req.Stream); p != nil {
-		p.witnesses.hear(req.Clocks, t.Now())
+		p.witnesses.hear(req.Clocks.Latest, t.Now())
 		p.witnesses.freezes = t.Freezes()
 	}
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
@@ -81,6 +81,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 		if err := r.record.Confirm(t); err != nil {
 			return fleet.StreamReport{}, err
 		}
+		r.recallThrough(t, req.Clocks.Near)
 		done := r.applied
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
 		report.Lag, report.Marks = r.lag(t), done.Marks
@@ -95,7 +96,7 @@ func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, er
 			report.Members = append(report.Members, fleet.MemberReport{
 				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: p.backfilled(), Lost: p.Lost,
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
-				CountedIn: r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First).countedIn(),
+				CountedIn: r.memberAt(p.Epoch, p.Bounds.Table, p.Bounds.First).countedIn(), Verification: r.verification(p),
 			})
 		}
 		return report, nil
@@ -186,7 +187,10 @@ func (d *ReceiverSet) verify(t *actor.Task, req request) (struct{}, error) {
 		r.rouse(t)
 		m := r.memberAt(req.Epoch, req.Copy, req.Position)
 		complete := func() bool { return m.comparedSince(began) && m.hasAllOf(req.Frozen) }
-		if m == nil || !r.audit(t, m.applied) || !t.Until(actor.Timeout, complete) {
+		if m == nil {
+			return none, errBusy
+		}
+		if audited, _ := r.audit(t, m.applied); !audited || !t.Until(actor.Timeout, complete) {
 			return none, errBusy
 		}
 		if r.broken || m.Lost {

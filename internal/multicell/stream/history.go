@@ -214,6 +214,7 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, p *eval.Pull, answ
 		if !r.broken { // A broken stream copies nothing more.
 			r.firstWrites.note(m.Epoch, found.Bounds, answer)
 		}
+		f.claim.note(answer)
 		return true
 	}
 	if found.Kind == homeWentBack && !m.Standby {
@@ -267,22 +268,21 @@ func (r *receiver) keepAuditing(t *actor.Task, m *member) {
 }
 
 // audit checks every range of a copy against its receipt. It reports whether they all answered, and if the copy has yet
-// to join, whether they have their roles in this stream.
-func (r *receiver) audit(t *actor.Task, p progress) (done bool) {
+// to join, whether they have their roles in this stream. It also reports whether any has eval.Applied.Reopened.
+func (r *receiver) audit(t *actor.Task, p progress) (done, reopened bool) {
 	done = true
 	actor.Each(t, t.Pieces(r.receiverSet.config.Cell, p.Bounds), func(t *actor.Task, piece keyspace.Bounds) {
-		if _, ok := r.auditPiece(t, p, piece); !ok {
-			done = false
-		}
+		answer, ok := r.auditPiece(t, p, piece)
+		done, reopened = done && ok, reopened || answer.Reopened
 	})
-	return done
+	return done, reopened
 }
 
-// auditPiece is audit for a part of a copy. It also returns the answer of the last range in it.
+// auditPiece is audit for a part of a copy. It also returns the answer of the last range in it, which is Reopened if any was.
 func (r *receiver) auditPiece(t *actor.Task, p progress, piece keyspace.Bounds) (eval.Applied, bool) {
 	expected := r.receipts.within(p.Epoch, piece) // A receipt that comes later may be newer than the answer.
 	probe := eval.Control{Apply: &eval.Apply{Bounds: keyspace.Whole(piece.Table), Epoch: p.Epoch, Stream: r.id, Join: !p.joined()}}
-	for {
+	for reopened := false; ; {
 		var answer eval.Applied
 		_, err := eval.ParseAnswer(t.Exec(r.receiverSet.config.Cell, probe.Command(piece, nil), actor.Timeout), &answer)
 		follows := answer.Role.Follows(p.Epoch, r.id)
@@ -294,7 +294,9 @@ func (r *receiver) auditPiece(t *actor.Task, p progress, piece keyspace.Bounds) 
 		if lacks || beyondHead {
 			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: p.Epoch, Kind: copyHasGap})
 		}
+		reopened = reopened || answer.Reopened
 		if answer.Bounds.Last >= piece.Last {
+			answer.Reopened = reopened
 			return answer, true
 		}
 		piece.First = answer.Bounds.Last + 1

@@ -18,6 +18,12 @@ import (
 // docs/promises.md assumes that no monotonic clock runs faster than another by more than one part in driftDivisor.
 const driftDivisor = 10
 
+// Clocks are what a span manager tells a receiver of those machines' clocks.
+type Clocks struct {
+	Latest fleet.Readings     `json:"latest,omitempty"`
+	Near   fleet.NearReadings `json:"near,omitzero"` // For a receiver that may not know its lag.
+}
+
 // witnesses relate other machines' clocks to this process's.
 type witnesses struct {
 	readings fleet.Readings
@@ -61,12 +67,24 @@ func (w *witnesses) mark(marks fleet.Readings, moment time.Duration) fleet.Readi
 }
 
 // recall takes up a predecessor's lag, if it left a mark on this machine's clock.
-func (r *receiver) recall(t *actor.Task) {
+func (r *receiver) recall(t *actor.Task, marks ...fleet.Reading) {
 	now := r.receiverSet.config.Origin.Add(t.Now()).Dated(t.Wall())
-	lag, known := now.Since(r.applied.Marks...)
+	lag, known := now.Since(marks...)
 	// The freezes that this process has noticed are added whenever the lag is stated. Only the dates show earlier ones.
-	lag += max(0, now.Missed(r.applied.Marks...)-t.Freezes().Since(t.Now()-lag))
+	lag += max(0, now.Missed(marks...)-t.Freezes().Since(t.Now()-lag))
 	r.fresh, r.marked = moment{at: t.Now() - lag, known: known}, math.MinInt64
+}
+
+// recallThrough takes up a predecessor's lag by way of another machine's clock, as one that has been rebooted must. Otherwise
+// reboots in turn would leave no mark on any clock that still runs.
+func (r *receiver) recallThrough(t *actor.Task, near fleet.NearReadings) {
+	i := slices.IndexFunc(near.Readings, func(reading fleet.Reading) bool { return reading.Clock == r.receiverSet.config.Origin.Clock })
+	for _, witness := range near.Readings {
+		if lag, known := witness.Since(r.applied.Marks...); known && i >= 0 && !r.fresh.known {
+			lag += witness.Missed(r.applied.Marks...) + near.Within + near.Within/driftDivisor
+			r.recall(t, near.Readings[i].Add(-lag))
+		}
+	}
 }
 
 // mark brings the next head's marks up to date. A copy that has yet to tell its

@@ -122,6 +122,9 @@ func (d *ReceiverSet) wanted(id fleet.StreamID) (members []progress) {
 			}
 			p.Relieved = p.Standby && s.Relieved()
 			p.replaces = f.Replaces
+			if p.Standby && s.Phase == fleet.Fenced {
+				p.fence = s.Revision
+			}
 			if f.Backfill {
 				p.Backfilling = &backfillPlace{From: s.First}
 			}

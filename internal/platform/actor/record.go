@@ -37,6 +37,8 @@ type Record[T any] struct {
 	lost    bool
 
 	needsWarmth bool // See RequireWarmth.
+	cold        bool
+	reopenings  uint32
 
 	disksExhausted bool
 }
@@ -133,14 +135,22 @@ func (r *Record[T]) Confirm(t *Task) error {
 	return nil
 }
 
-// RequireWarmth makes any later call lose the record if it finds the range cold. Old disks may name this owner, although
-// it has been deposed since they were copied.
+// RequireWarmth makes any later call lose the record if it finds that the range is cold, or has been since. Old disks may
+// name this owner, although it has been deposed since they were copied.
 func (r *Record[T]) RequireWarmth() { r.needsWarmth = true }
+
+// Warmth returns kv.Result.Cold and kv.Result.Reopenings of the last call that succeeded.
+func (r *Record[T]) Warmth() (cold bool, reopenings uint32) { return r.cold, r.reopenings }
 
 func (r *Record[T]) send(t *Task, ops ...kv.Op) kv.Result {
 	needsWarmth := r.needsWarmth // An earlier call may yet return what it found before the range was warm.
 	result := t.Exec(r.cell, kv.Command{Table: r.table, Ops: ops}, Timeout)
-	r.lost = r.lost || needsWarmth && result.Cold
+	switch ok := result.Code == kv.OK; {
+	case needsWarmth:
+		r.lost = r.lost || result.Cold || ok && result.Reopenings != r.reopenings
+	case ok && !r.needsWarmth:
+		r.cold, r.reopenings = result.Cold, result.Reopenings
+	}
 	return result
 }
 
@@ -170,7 +180,7 @@ func (r *Record[T]) exec(t *Task, ops ...kv.Op) (kv.Item, error) {
 		r.lost = true
 		return kv.Item{}, fmt.Errorf("%w: %v %s", ErrDeposed, result.Code, result.Detail)
 	}
-	if r.lost && result.Cold {
+	if r.lost && (result.Cold || result.Reopenings != r.reopenings) {
 		return kv.Item{}, ErrDeposed
 	}
 	r.disksExhausted = result.DisksExhausted

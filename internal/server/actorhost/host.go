@@ -100,7 +100,6 @@ type Host struct {
 	config    Config
 	scheduler *actor.Scheduler
 	root      *actor.Task
-	started   time.Duration // When it first asked for a node sync.
 
 	led         []keyspace.Bounds
 	changed     bool
@@ -116,6 +115,7 @@ type Host struct {
 	waiting []func() // For the next node sync to begin and end.
 
 	coldRanges []keyspace.Bounds // For the next node sync.
+	stamp      fleet.Stamp       // Of the last node sync.
 	waits      []fleet.Wait      // From the last.
 }
 

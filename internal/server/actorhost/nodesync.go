@@ -37,7 +37,6 @@ func (l *Host) AskForRole(bounds keyspace.Bounds) {
 }
 
 func (l *Host) keepBriefed(t *actor.Task) {
-	l.started = t.Now()
 	for {
 		waiting := l.waiting
 		l.hurried, l.waiting = false, nil
@@ -59,8 +58,7 @@ func (l *Host) nodeSync(t *actor.Task) (ok bool) {
 	req.ColdRanges, l.coldRanges = l.coldRanges, nil
 	req.StreamRanges = l.config.Node.StreamRanges()
 	if len(req.StreamRanges) > 0 {
-		req.Uptime = t.Now() - l.started
-		req.Now = l.config.Origin.Add(t.Now())
+		req.Now, req.After = l.config.Origin.Add(t.Now()), l.stamp
 		if l.config.HasCellTime() {
 			req.Now = req.Now.Dated(t.Wall())
 		}
@@ -74,6 +72,7 @@ func (l *Host) nodeSync(t *actor.Task) (ok bool) {
 		l.leases.setManagerWorks(false)
 		return false
 	}
+	l.stamp = nodeSync.Stamp
 	l.learn(nodeSync.Serial, nodeSync.Map)
 	l.leases.add(nodeSync.Leases, askedAt, t.LeaseNow())
 	l.leases.setManagerWorks(!nodeSync.Stalled)

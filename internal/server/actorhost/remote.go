@@ -53,17 +53,16 @@ func (l *Host) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	if result.Clock < fresh.Through {
 		return kv.Failure(kv.NoQuorum, "the standby has lost writes that it had copied")
 	}
-	if l.mayHaveShownExpired(t, fresh, result.Items) { // A client would take NoQuorum for a failure of the whole range.
-		return kv.Failure(kv.Lagging, "the standby has restarted or been replaced since a key's ttl passed, and has yet to hear from the home whether it was renewed")
+	if mayHaveShownExpired(t, fresh, result.Items) { // A client would take NoQuorum for a failure of the whole range.
+		return kv.Failure(kv.Lagging, "the standby has been replaced since a key's ttl passed, and has yet to hear from the home whether it was renewed")
 	}
 	result.Clock, result.Lag = max(result.Clock, fresh.Watermark), fresh.Lag
 	return result
 }
 
-// mayHaveShownExpired reports whether a read of an earlier standby, or from before this process started, may have found one
-// of some items expired. No watermark covers that, and the range's own record of it goes back with its disks.
-// See journal/5303-an-expired-key-returned-at-a-restored-standby.md.
-func (l *Host) mayHaveShownExpired(t *actor.Task, fresh stream.Freshness, items []kv.Item) bool {
-	shown := max(min(fresh.ShownExpired, t.Wall()), t.Wall().Add(l.started-t.Now()))
+// mayHaveShownExpired reports whether a read of an earlier standby may have found one of some items expired. No watermark
+// covers that. See journal/5506-a-new-standby-showed-an-expired-key.md.
+func mayHaveShownExpired(t *actor.Task, fresh stream.Freshness, items []kv.Item) bool {
+	shown := min(fresh.ShownExpired, t.Wall())
 	return slices.ContainsFunc(items, func(item kv.Item) bool { return item.Expires != 0 && item.Expires <= shown })
 }

@@ -43,6 +43,8 @@ type Applied struct {
 	Through    kv.Timestamp `json:",omitempty"` // That shipment's time.
 	Incomplete bool         `json:",omitempty"` // See Span.
 
+	Reopened bool `json:",omitempty"` // It is cold, or has been in this epoch.
+
 	Crowded bool `json:",omitempty"`
 }
 
@@ -109,6 +111,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 	answer.Number = span.Applied
 	answer.Through = span.Through
 	answer.Incomplete = span.Incomplete
+	answer.Reopened = e.coldAt() != 0
 	return answer, nil
 }
 

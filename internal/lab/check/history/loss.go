@@ -7,6 +7,9 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Loss sets what a failover dropped from one stream against what it had stated.
@@ -379,10 +382,16 @@ func (c *checker) checkStatement(p *promotion) Loss {
 	loss.Run = max(0, last-first)
 	for _, f := range p.asked {
 		allowed = max(allowed, f.Request.MaxLoss)
-		stream, bounded := streamOf(c.ownStreams(f, p), p.home, p.newHome)
-		unknown := stream.Home == p.home && stream.Loss == nil
+		streams := c.ownStreams(f, p)
+		stream, bounded := streamOf(streams, p.home, p.newHome)
+		unknown := slices.ContainsFunc(streams, func(s adminapi.StreamStatus) bool { return s.Home == p.home && s.Standby == p.newHome && s.Loss == nil })
 		switch {
-		case bounded:
+		case bounded && unknown && f.Request.AcceptUnknown: // A standby that has started cold still states its lag.
+			allowed = forever
+			if loss.Stated = stream.Lag.Duration() + fleet.LeaseWait; loss.Run > loss.Stated {
+				c.found.Add(LossUnderstated, "%v, with a lag of %v: %v", f, stream.Lag, loss)
+			}
+		case bounded && !unknown:
 			if loss.Stated = stream.Loss.Duration(); loss.Run > loss.Stated || loss.Stated > f.Request.MaxLoss {
 				c.found.Add(LossUnderstated, "%v, with --max-loss=%v: %v", f, f.Request.MaxLoss, loss)
 			}

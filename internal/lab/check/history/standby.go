@@ -89,8 +89,8 @@ func (cl *claims) enter(poll *Poll, span adminapi.SpanStatus) {
 func streamOf(streams []adminapi.StreamStatus, home, standby string) (worst adminapi.StreamStatus, ok bool) {
 	for _, s := range streams {
 		switch {
-		case s.Home != home || s.Standby != standby:
-		case s.Lag == nil || s.Loss == nil:
+		case s.Home != home || s.Standby != standby || s.OfJobs() && s.Lag == nil:
+		case s.Lag == nil:
 			return s, false
 		case !ok || *s.Lag > *worst.Lag:
 			worst, ok = s, true

@@ -145,7 +145,7 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 	case a.clock <= r.Cut:
 		return fmt.Errorf("it is within the cut, %d: %v", r.Cut, a)
 	}
-	if stated := f.statementOf(r); stated.Loss != nil && a.clock <= kv.TimestampOf(stated.CutOff) {
+	if stated := f.statementOf(r); !stated.CutOff.IsZero() && a.clock <= kv.TimestampOf(stated.CutOff) {
 		return fmt.Errorf("it is within the stated cut-off, %d: %v", kv.TimestampOf(stated.CutOff), a)
 	}
 	var reported kv.Timestamp
@@ -189,6 +189,8 @@ func (c *Chronicle) checkLength(r fleet.RetiredCopy, first, last *answer) error 
 	limit, bounded := c.failovers.allowed[r.Cell], !c.failovers.unbounded[r.Cell]
 	if stated := c.failovers.statementOf(r); stated.Loss != nil {
 		limit, bounded = min(limit, stated.Loss.Duration()), true
+	} else if stated.Lag != nil { // Its standby had started cold.
+		limit, bounded = min(limit, stated.Lag.Duration()+fleet.LeaseWait), true
 	}
 	if last.acknowledgedAt()-first.at > limit && bounded {
 		return fmt.Errorf("loss understated: %v was stated or allowed, and all from %v to %v is lost", limit, first, last)
