@@ -138,6 +138,15 @@ func TestWrongClockIsCorrected(t *testing.T) {
 	}
 }
 
+func TestAWriteIsNotRetriedWhileItsCellsTimeIsInDoubt(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.script("a", always(kv.ClockSkew))
+		_, err := f.table(Config{}).Add(t.Context(), "k", 1)
+		wantError(t, err, ErrRefused, "clock_skew")
+		want(t, "commands that reached the node", len(f.node("a").commands), 1)
+	})
+}
+
 func TestIDInDoubtIsNeverReplaced(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		f.script("a", inTurn(kv.Interrupted, kv.ClockSkew, kv.TooOld))

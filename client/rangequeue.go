@@ -263,6 +263,9 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	}
 
 	step := c.attempts.answered(result.Code)
+	if step == renew && result.Code == kv.ClockSkew && result.Now == 0 {
+		step = giveUp // The cell's own time is in doubt. Retrying would pause the whole queue.
+	}
 	awaited := c.list == &q.inFlight && c.latest == a.attempt
 	leaderRanIt := step == deliver || step == reject || result.Code == kv.Lagging || result.Code == kv.NoStandby
 	if awaited && leaderRanIt {

@@ -100,3 +100,28 @@ func TestWrongClocksLeaveNoHarmInAFleet(t *testing.T) {
 	failover := sh.ok("cell", "failover", "east-1", "--max-loss=1h")
 	sh.expectRecent("the cut-off", failover.list("streams")[0]["cut_off"], began)
 }
+
+func TestACellWhoseClocksJumpExpiresNothingUntilAnOperatorAcceptsThem(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=1", "--nodes=3", "--batch=0")
+	sh.ok("put", "hold", "x", "--ttl=12h")
+	jump := func() {
+		sh.ok("dev", "clock", "east-1", "24h")
+		sh.eventually("status names the way out", func() bool {
+			return strings.Contains(sh.text("status").stdout, "`cellstone node accept-time east-1-n")
+		})
+		sh.eventually("the key is refused", func() bool { return strings.Contains(sh.text("get", "hold").stderr, "time is in doubt") })
+	}
+	jump()
+	sh.ok("put", "{hold}/order", "x")
+	sh.ok("dev", "heal")
+	sh.eventually("the key is back", func() bool { return sh.run("get", "hold").exit == 0 })
+	sh.eventually("no doubt is left", func() bool { return !strings.Contains(sh.text("status").stdout, "accept-time") })
+
+	jump()
+	sh.run("node", "accept-time", "east-1-n1").exits(3)
+	sh.eventually("the key has expired", func() bool {
+		sh.ok("node", "accept-time", "east-1-n1", "--clocks-are-right")
+		return sh.run("get", "hold").exit == 1
+	})
+}

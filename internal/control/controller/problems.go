@@ -31,6 +31,7 @@ const (
 	codeRestarting  = "node_restarting"
 	codeDiskFull    = "disk_full"
 	codeClock       = "clock_offset"
+	codeTimeInDoubt = "time_in_doubt"
 	codeCertificate = "certificate_expired"
 	codeRenewal     = "renewal_overdue"
 	codeBraked      = "repair_braked"
@@ -334,6 +335,7 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 	if status.ClockOffset != 0 {
 		s.problems.note(codeClock, 0, self, "%s", describeClockOffset(n.Name, status.ClockOffset.Duration()))
 	}
+	s.checkTime(n.ID, status)
 	if r, reported := s.reports[n.ID]; reported && r.StatusReport.CertificateExpired && status.State == adminapi.Live {
 		s.problems.add(codeCertificate, 0, self,
 			"the certificate of %s has expired, so no client can connect to it; start a signer, and restart %[1]s with a --join-token", n.Name)

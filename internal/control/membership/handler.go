@@ -45,6 +45,7 @@ func (m *Member) Handler() http.Handler {
 		adminapi.MethodWaits.Serve(m.waits),
 		adminapi.MethodTrust.Serve(m.trust),
 		adminapi.MethodVouchForDisk.Serve(m.vouchForDisk),
+		adminapi.MethodAcceptTime.Serve(m.acceptTime),
 		adminapi.MethodCheckpoints.Serve(m.listCheckpoints),
 		adminapi.MethodReadCheckpoint.Serve(m.readCheckpoint),
 		adminapi.MethodForgetCheckpoint.Serve(m.forgetCheckpoint),

@@ -460,7 +460,9 @@ func (p *process) SaveAndStop(context.Context) (err error) {
 
 func (p *process) VouchForDisk(context.Context) (bool, error) { return true, nil }
 
-func (p *process) Trust([]cell.RangeID)                   {}
-func (p *process) CellTime() (time.Time, bool)            { return time.Now(), true }
+func (p *process) Trust([]cell.RangeID)                     {}
+func (p *process) CellTime() (time.Time, bool)              { return time.Now(), true }
+func (p *process) AcceptTime(context.Context) (bool, error) { return true, nil }
+
 func (p *process) FollowCellTime(kv.Timestamp, time.Time) {}
 func (p *process) Vouch()                                 { p.model(func(*celltest.Cell) { p.vouched = true }) }

@@ -83,6 +83,9 @@ type Plane interface {
 	// CellTime returns the node's cell time, and whether that is agreed. It is cheap. See package celltime.
 	CellTime() (now time.Time, agreed bool)
 
+	// AcceptTime says that the cell's wall clocks are right. It returns false if the node has no say in the cell time.
+	AcceptTime(ctx context.Context) (bool, error)
+
 	// FollowCellTime gives an agreed cell time that the cell controller read between sent and now. It never blocks.
 	FollowCellTime(cellTime kv.Timestamp, sent time.Time)
 }

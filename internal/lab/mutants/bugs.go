@@ -133,7 +133,7 @@ var Bugs = []Bug{
 			new:  "_ = origins",
 		}, {
 			file: "internal/replication/celltime/measure.go",
-			old:  "case !l.origins.contains(c.currentOrigin()):",
+			old:  "case !l.origins.contains(c.currentOrigin()) || c.trust.held != 0:",
 			new:  "case false:",
 		}},
 	},

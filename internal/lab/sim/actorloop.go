@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/server/actorhost"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -42,11 +43,13 @@ func newActorLoop(p *process, config *multiraft.Config) *actorLoop {
 		Skipped:      func() time.Duration { return p.cellTime.Skipped(p.time()) },
 		Missed:       p.cellTime.Missed,
 		HasCellTime:  p.cellTime.Known,
+		CellTime:     &p.cellTime,
 		SavedMap:     p.machine.drive.fleetMap,
 	})
 	if s.globe == nil {
 		return d
 	}
+	config.InFleet = true
 	config.BacklogSize, config.RetryWindow = s.globe.settings.backlog, s.globe.settings.retryWindow
 	config.LeaseWanted = func() { d.post(func() { d.actorHost.Hurry(nil) }) }
 	config.RoleWanted = func(bounds keyspace.Bounds) { d.post(func() { d.actorHost.AskForRole(bounds) }) }
@@ -193,6 +196,10 @@ func (d *actorLoop) SaveMap(m *fleet.Map) {
 
 func (d *actorLoop) LeasedRanges(done func([]fleet.LeasedRange)) {
 	d.post(func() { done(d.process.host.LeasedRanges()) })
+}
+
+func (d *actorLoop) JudgeTime(testimonies []celltime.Testimony) {
+	d.process.post(func() { d.process.host.JudgeTime(testimonies) })
 }
 
 func (d *actorLoop) SetWaits(waits []fleet.Wait) {

@@ -139,7 +139,7 @@ func (w *world) inFuture(date kv.Timestamp) bool {
 		return false
 	}
 	if w.outvoted() {
-		lead -= largestClockStep
+		lead -= max(largestClockStep, w.acceptedStep)
 	}
 	return lead > w.allowedError()
 }

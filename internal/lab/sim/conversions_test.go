@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -56,8 +55,7 @@ func TestStoryExpiriesSurviveADrainOfACellWhoseClocksWereAhead(t *testing.T) {
 			})
 			return item
 		}
-		home.each(func(m *machine) { m.stepClock(2 * time.Minute) })
-		l.wait(3 * time.Second)
+		home.misleadOperator(2*time.Minute, 3*time.Second)
 		l.placeAndWait("1")
 		home.each(func(m *machine) { m.stepClock(0) })
 		l.wait(voteLifetime)
@@ -79,9 +77,6 @@ func TestStoryExpiriesSurviveADrainOfACellWhoseClocksWereAhead(t *testing.T) {
 
 // The directory and the standby's cell have the right time throughout.
 func TestStoryAKeyOutlivesAJumpOfItsHomesClocks(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "records-27", Symptom: `the key has expired early`}) {
-		return
-	}
 	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
 		l.victim = home
 		l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 90 * time.Second})

@@ -149,8 +149,7 @@ func TestStoryATaskThatThawsBesideItsSuccessorCannotWrite(t *testing.T) {
 // Lease epochs stay ahead. A token that was dated by one would end with the certificate that signed it.
 func TestStoryATasksTokenHasItsTrueDateAfterAllClocksWereAhead(t *testing.T) {
 	tellOfJobs(t, 3, func(sh *shift) {
-		sh.each(func(m *machine) { m.stepClock(2 * time.Minute) })
-		sh.wait(5 * time.Second)
+		sh.misleadOperator(2*time.Minute, 5*time.Second)
 		sh.owners.serve(cell.PoolBatch, 1)
 		sh.each(func(m *machine) { m.stepClock(0) })
 		sh.wait(voteLifetime)

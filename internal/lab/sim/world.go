@@ -28,6 +28,8 @@ type world struct {
 	agenda    agenda
 	scheduled uint64
 
+	acceptedStep time.Duration // The largest step of a cell's clocks that an operator has accepted.
+
 	founded []*site // In order of founding.
 	routes  *routes
 	owners  *owners // Nil unless there are jobs.

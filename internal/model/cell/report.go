@@ -40,6 +40,9 @@ type StatusReport struct {
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
 	WrongClock  bool          `json:"wrong_clock,omitempty"`
 
+	// TimeInDoubt says that the node cannot tell which of two times is right. See package celltime.
+	TimeInDoubt bool `json:"time_in_doubt,omitempty"`
+
 	// Replaying is set while a node that has just started applies its log. Until then its replicas are older than its
 	// disk, and one may be hidden in the range that it split from.
 	Replaying bool `json:"replaying,omitempty"`

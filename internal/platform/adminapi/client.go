@@ -86,7 +86,13 @@ var (
 	MethodWaits       = Declare[TrustRequest, []Problem]("waits", NeedLook)
 
 	MethodVouchForDisk = Declare[TrustRequest, None]("vouch-for-disk", NeedAdmin).Logged("node vouch")
+	MethodAcceptTime   = Declare[TrustRequest, AcceptedTime]("accept-time", NeedAdmin).Logged("node accept-time")
 )
+
+// AcceptedTime answers MethodAcceptTime with the node's cell time.
+type AcceptedTime struct {
+	Time time.Time `json:"time"`
+}
 
 // Init founds a cell on this node, unless the node is already in one.
 func (c Client) Init(ctx context.Context) error { return MethodInit.Do(ctx, c, nil) }

@@ -7,7 +7,8 @@
 //
 // A step of one wall clock changes one vote and nothing else, so there is no interval between the step and its
 // detection in which harm could be done. When no majority can be reached, the cell time runs on uncorrected, and the
-// node goes on serving. When a majority of the clocks step together, the cell time follows them.
+// node goes on serving. When a majority of the clocks step together, the cell time follows them, unless the step is far
+// ahead: see steps.go.
 //
 // Peers measure each other's clocks as NTP does, with timestamps that travel along with their heartbeats. Each
 // measurement is an interval that certainly holds the peer's clock, so a delayed message makes a vote vague, and
@@ -61,7 +62,8 @@ type Published struct {
 	// agreed says that origin came from clocks that agreed. It is never cleared.
 	agreed atomic.Bool
 
-	lease leaseClock
+	lease   leaseClock
+	outside publishedTrust
 }
 
 // Now returns the cell time. A node that has none gets its own wall clock, which is all that a cell of one node has.
@@ -92,6 +94,9 @@ type Config struct {
 
 	// Lifetime is for how long a measurement counts as a vote. It must outlast the gap between two heartbeats.
 	Lifetime time.Duration
+
+	// InFleet says that there are other cells to ask for the time.
+	InFleet bool
 }
 
 // A Clock keeps one node's cell time. Only the methods of Published are safe for concurrent use.
@@ -104,6 +109,8 @@ type Clock struct {
 	disputed      bool          // The clocks that the node measured after its start have failed to agree.
 	disputedSince time.Duration // When they first did.
 
+	trust trust
+
 	wallWasRight time.Duration // When WallIsWrong last found the wall clock close to the cell time.
 }
 
@@ -113,7 +120,10 @@ func New(config Config) *Clock {
 }
 
 // SetPeers lists the other nodes whose clocks vote.
-func (c *Clock) SetPeers(peers []cell.NodeID) { c.peers = peers }
+func (c *Clock) SetPeers(peers []cell.NodeID) {
+	c.peers = peers
+	c.publishTrust()
+}
 
 // Forget drops what is known of a node's clock, when its connection has ended.
 func (c *Clock) Forget(node cell.NodeID) { delete(c.links, node) }
@@ -149,8 +159,10 @@ func (c *Clock) currentOrigin() kv.Timestamp { return kv.Timestamp(c.origin.Load
 
 // setOrigin keeps a clock that was reset to 1970 from storing zero, which would mean that there is no cell time.
 func (c *Clock) setOrigin(origin kv.Timestamp) {
-	c.noteCorrection(origin.Sub(c.currentOrigin()))
+	before := c.currentOrigin()
+	c.noteCorrection(origin.Sub(before))
 	c.origin.Store(int64(max(origin, 1)))
+	c.noteMove(before)
 }
 
 func (c *Clock) tolerance() time.Duration { return Tolerance + c.config.RoundTrip }
@@ -167,6 +179,7 @@ func (c *Clock) adopt(origins interval, now Reading) {
 	}
 	c.setOrigin(origin)
 	c.agreed.Store(true)
+	c.publishTrust()
 }
 
 // start looks for a first agreed time among the clocks that the node can reach. It does not wait for a majority of
@@ -178,6 +191,10 @@ func (c *Clock) start(now Reading) {
 	}
 	majority := len(votes)/2 + 1
 	origins := majorityBounds(votes, majority)
+	if reached := c.trust.reached; reached != 0 && origins.earliest.Sub(reached) > MaxStep {
+		c.setOrigin(reached) // A peer is holding these clocks off, and its time has yet to be measured well enough to adopt.
+		return
+	}
 	if c.support(votes, origins.middle()) >= majority {
 		c.adopt(origins, now)
 	}
@@ -188,7 +205,11 @@ func (c *Clock) start(now Reading) {
 		c.disputed = true
 		c.disputedSince = now.Mono
 	}
-	if now.Mono-c.disputedSince >= disputeWait {
+	switch {
+	case now.Mono-c.disputedSince < disputeWait:
+	case c.support(votes, now.origin()) == len(votes):
+		c.setOrigin(now.origin()) // The votes are only vague, as on starved machines. Their earliest could be seconds early.
+	default:
 		c.setOrigin(origins.earliest)
 	}
 }
@@ -209,7 +230,7 @@ func (c *Clock) correct(now Reading) {
 		target = now.origin() // This node's clock stepped with the majority, and is the most precise of their votes.
 	}
 	if c.support(votes, target) >= majority {
-		c.setOrigin(target)
+		c.followMajority(target)
 	}
 }
 

@@ -27,6 +27,8 @@ type network struct {
 	now   time.Duration
 	delay time.Duration // Of each message.
 	nodes []*node
+
+	inFleet bool
 }
 
 type node struct {
@@ -52,7 +54,7 @@ func newNetwork(t *testing.T, skews ...time.Duration) *network {
 // start does not tell the peers, which go on echoing the stamps of the earlier process.
 func (n *network) start(starting *node) {
 	nonce := (uint64(starting.id) + uint64(n.now)) * 0x9e3779b97f4a7c15
-	starting.Clock = celltime.New(celltime.Config{Published: new(celltime.Published), Nonce: nonce, Lifetime: lifetime})
+	starting.Clock = celltime.New(celltime.Config{Published: new(celltime.Published), Nonce: nonce, Lifetime: lifetime, InFleet: n.inFleet})
 	starting.started = n.now
 	var peers []cell.NodeID
 	for _, other := range n.nodes {
@@ -166,6 +168,7 @@ func TestAnOldVoteDoesNotCount(t *testing.T) {
 
 func TestClocksThatStepTogetherAreFollowed(t *testing.T) {
 	forEachSkew(t, func(t *testing.T, skew time.Duration) {
+		skew = min(skew, celltime.MaxStep) // steps_test.go has the larger ones.
 		n := newNetwork(t, 0, 0, 0)
 		n.run(10 * time.Second)
 		for _, each := range n.nodes {
@@ -212,6 +215,13 @@ func TestTwoStartingNodesThatDisagreeUseTheEarlierTimeUntilAThirdComes(t *testin
 		n.run(time.Second)
 		n.expect(0, 50*ms)
 	})
+}
+
+func TestACellThatStartsWhileItIsStarvedTakesNoEarlyTime(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	n.delay = 400 * ms
+	n.run(20 * time.Second)
+	n.expect(0, 0)
 }
 
 // Read without their round trips, late messages would make a majority look behind.

@@ -19,6 +19,7 @@ type Message struct {
 
 	Wall     kv.Timestamp // The sender's wall clock, which is its vote.
 	CellTime kv.Timestamp // The sender's cell time at the same moment, or zero unless that is agreed.
+	Standing Standing     // Of that.
 
 	// Urgent asks for a Message in return at once, because the sender has no agreed time. A reply never sets it.
 	Urgent bool
@@ -49,6 +50,7 @@ func (c *Clock) Reply(to cell.NodeID, now Reading) Message {
 	m := Message{Stamp: c.config.Nonce + uint64(now.Mono), Wall: now.Wall}
 	if c.Agreed() {
 		m.CellTime = c.Now(now)
+		m.Standing = c.standing()
 	}
 	if l := c.links[to]; l != nil {
 		m.Echo = l.stamp
@@ -83,10 +85,11 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 	if !c.Agreed() && m.CellTime != 0 {
 		c.Follow(m.CellTime, readAfter, arrived, now)
 	}
+	c.notePeerStanding(m.Standing, m.CellTime.Add(-arrived))
 	switch {
 	case !c.Agreed():
 		c.start(now)
-	case !l.origins.contains(c.currentOrigin()):
+	case !l.origins.contains(c.currentOrigin()) || c.trust.held != 0:
 		// A vote that agrees with the cell time cannot complete a majority against it, and is the usual case.
 		c.correct(now)
 	}

@@ -170,14 +170,17 @@ func appendClock(b []byte, m *celltime.Message) []byte {
 	b = codec.AppendInt(b, m.Held)
 	b = codec.AppendInt(b, m.Wall)
 	b = codec.AppendInt(b, m.CellTime)
-	return codec.AppendBool(b, m.Urgent)
+	return codec.AppendUint(b, uint64(m.Standing)<<1|codec.Flag(m.Urgent, 1))
 }
 
 func readClock(r *codec.Reader) *celltime.Message {
-	return &celltime.Message{
+	m := &celltime.Message{
 		Stamp: r.Word(), Echo: r.Word(), Held: time.Duration(r.Int()),
-		Wall: kv.Timestamp(r.Int()), CellTime: kv.Timestamp(r.Int()), Urgent: r.Bool(),
+		Wall: kv.Timestamp(r.Int()), CellTime: kv.Timestamp(r.Int()),
 	}
+	bits := r.UintUpTo(uint64(celltime.Witnessed)<<1 | 1)
+	m.Standing, m.Urgent = celltime.Standing(bits>>1), bits&1 != 0
+	return m
 }
 
 func appendDelays(b []byte, m *sickness.Message) []byte {

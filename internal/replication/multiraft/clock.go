@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
 // FollowCellTime takes an agreed cell time that the cell controller read between sent and arrived, which are on this
@@ -19,10 +20,30 @@ func (h *Host) FollowCellTime(cellTime kv.Timestamp, sent, arrived time.Duration
 	h.updateClock(func() { h.clock.Follow(cellTime, sent, arrived, h.reading) })
 }
 
+// JudgeTime takes the times of other cells. See celltime.Clock.Judge.
+func (h *Host) JudgeTime(testimonies []celltime.Testimony) {
+	h.updateClock(func() { h.clock.Judge(testimonies) })
+}
+
+// AcceptTime takes an operator's word that the cell's clocks are right. See celltime.Clock.Accept.
+func (h *Host) AcceptTime() (taken bool) {
+	h.updateClock(func() { taken = h.clock.Accept() })
+	return taken
+}
+
+// noteStoredTimes leaves out the metadata range, whose founder had only its own clock.
+func (h *Host) noteStoredTimes(states []store.State) {
+	for _, state := range states {
+		if state.Range.ID != cell.GroupRange {
+			h.clock.NoteStored(state.Meta.Time, h.reading)
+		}
+	}
+}
+
 // setTime is the only place where the wall clock enters the host. Replicas see the cell time in its place.
 func (h *Host) setTime(reading celltime.Reading) {
 	h.reading = reading
-	h.now = eval.Time{Wall: h.clock.Now(reading), Mono: reading.Mono}
+	h.now = eval.Time{Wall: h.clock.Now(reading), Mono: reading.Mono, Doubt: h.clock.Doubt(), Unconfirmed: h.clock.IsUnconfirmed()}
 	if missed := h.clock.Missed(); missed > h.missed {
 		h.freezes = h.freezes.With(reading.Mono, missed-h.missed)
 		h.missed = missed

@@ -50,7 +50,7 @@ func (c *cellLeader) Run(t *actor.Task) (err error) {
 }
 
 func (l *Host) openCellLeader(t *actor.Task) (_ *cellLeader, err error) {
-	c := &cellLeader{methods: actor.Methods{}}
+	c := &cellLeader{methods: actor.Methods{methodTime: actor.Typed(l.timeChecker.testify)}}
 	if l.config.Cell == fleet.DirectoryCell {
 		return c, l.staffDirectory(t, c)
 	}
@@ -94,9 +94,13 @@ func (l *Host) openDirectory(t *actor.Task) (*directory.Directory, error) {
 	c := l.config
 	boot, _ := c.Node.Boots()
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
+	stored := func(m *fleet.Map) {
+		l.timeChecker.setMap(m)
+		c.Node.SetMap(m)
+	}
 	return directory.Open(t, directory.Config{
 		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, Voters: c.Node.Voters,
-		Stored: c.Node.SetMap, Pace: c.Pace, Jobs: c.Jobs != nil,
+		Stored: stored, Pace: c.Pace, Jobs: c.Jobs != nil,
 	})
 }
 

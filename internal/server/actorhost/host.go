@@ -26,6 +26,7 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/spanmanager"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -49,6 +50,9 @@ type Node interface {
 	// SetWaits says why the cell's homes are closed. It is called after each node sync while any is, and once more.
 	SetWaits([]fleet.Wait)
 
+	// JudgeTime passes on the times of other cells. See celltime.Clock.Judge.
+	JudgeTime([]celltime.Testimony)
+
 	LeaseHolder
 }
 
@@ -68,6 +72,9 @@ type Config struct {
 
 	// HasCellTime reports whether the time of day that Run is given no longer rests on this machine's wall clock.
 	HasCellTime func() bool
+
+	// CellTime says how far that time can be trusted.
+	CellTime *celltime.Published
 
 	// SavedMap is the last map that an earlier run of the node saved, or nil. It may be of any
 	// age, and it is used only until the span manager answers.
@@ -107,6 +114,7 @@ type Host struct {
 	receiverSet *stream.ReceiverSet
 	nodeAgent   *nodeagent.Agent // Nil if the node runs no tasks.
 	permits     *fence.Keeper
+	timeChecker *timeChecker
 
 	serial  uint64     // Zero until the span manager has given a map.
 	fleet   *fleet.Map // The map of that serial, or else the saved one.
@@ -133,6 +141,11 @@ func New(config Config) *Host {
 	})
 	if config.SavedMap != nil {
 		l.leases.setCellMap(config.SavedMap)
+	}
+	l.timeChecker = &timeChecker{cell: config.Cell, clock: config.CellTime, judge: config.Node.JudgeTime}
+	l.timeChecker.setMap(config.SavedMap)
+	if !config.Alone {
+		l.root.Go(l.timeChecker.run)
 	}
 	if l.briefed() {
 		l.root.Go(l.keepBriefed)

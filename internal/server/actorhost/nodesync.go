@@ -84,6 +84,7 @@ func (l *Host) learn(serial uint64, m *fleet.Map) {
 		l.serial, l.fleet, l.changed = serial, m, true
 		l.receiverSet.Follow(serial, m)
 		l.leases.setCellMap(m)
+		l.timeChecker.setMap(m)
 		l.config.Node.SaveMap(m)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 func (d *listeners) openRedis() {
 	d.redis = redis.New(redis.Config{
-		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
+		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.MayExpireKeys,
 		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic,
 		CloseClient: func(token string) { d.forwarders.closeClient(token) },
 		ClientFor:   func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },

@@ -57,7 +57,7 @@ func (e *Evaluator) readTimeFor(cmd *kv.Command) kv.Timestamp {
 		return meta.Time
 	}
 	complete := max(cmd.Seen, meta.Span.Through) + meta.Span.KeptLead
-	return min(max(complete, meta.Span.ShownExpired), meta.Time)
+	return min(max(complete, meta.Span.ShownExpired), e.latest())
 }
 
 // leadSeenByBoth returns what to subtract from the expiries that go to a standby or a backup. The receiver keeps those
@@ -113,7 +113,7 @@ func (e *Evaluator) leadToKeepAs(next Mode) kv.Timestamp {
 // dropStandbyLead sets a following range's time back to what its rows are dated by. Such a range deletes nothing by its
 // own time. If it kept any further lead, it would expire all its rows early once it was promoted.
 func (e *Evaluator) dropStandbyLead() {
-	if !e.Following() {
+	if !e.Following() || e.now.Unconfirmed && e.isInDoubt() {
 		return
 	}
 	meta := &e.batch.Meta

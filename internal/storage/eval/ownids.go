@@ -54,9 +54,8 @@ func (e *Evaluator) hasLapsed(h recordHeader) bool {
 var lapsedID = kv.Failure(kv.TooOld, "this request id was used before an outage or a change of the cell's clocks, so the cell "+
 	"cannot tell a repeat from a new request; nothing was applied now; if the request is new, send it with another id")
 
-// Watch counts time that has passed on this node's monotonic clock since the range's last entry. A new leader calls it
-// once, with the time for which it has had that entry.
-func (e *Evaluator) Watch(elapsed time.Duration) {
+// watch counts time that has passed on this node's monotonic clock.
+func (e *Evaluator) watch(elapsed time.Duration) {
 	w := &e.batch.Meta.Window
 	w.OwnIDAge = min(w.OwnIDAge+elapsed, e.limits.ownIDLife())
 	if w.hasOwnIDs() {
@@ -78,7 +77,7 @@ func (m *Meta) setTime(t kv.Timestamp) {
 func (e *Evaluator) ageRecords(now Time, elapsed time.Duration) {
 	w := &e.batch.Meta.Window
 	w.Age += elapsed
-	e.Watch(elapsed)
+	e.watch(elapsed)
 	if step := dateShift(e.now.Wall.Add(elapsed), now.Wall); step > 0 && w.hasOwnIDs() {
 		w.Steps += step
 		e.stepUnlogged = true

@@ -67,7 +67,7 @@ func (r *rig) close() {
 func (r *rig) elect() {
 	r.pending = nil
 	r.leader = eval.New(r.store, r.state.Range.Bounds, r.state.Meta, eval.Limits{RetryWindow: retryWindow, BacklogSize: 1 << 20, ClockKey: clockKey("ours")}, r.now)
-	r.leader.Watch(r.now.Mono - r.applied)
+	r.leader.Resume(r.now.Mono - r.applied)
 }
 
 // restart ends an outage of the whole range, over which the cell time has moved by some amount.
@@ -77,7 +77,7 @@ func (r *rig) restart(cellTimeMoved time.Duration) {
 	r.elect()
 }
 
-func (r *rig) wait(d time.Duration) { r.now = eval.Time{Wall: r.now.Wall.Add(d), Mono: r.now.Mono + d} }
+func (r *rig) wait(d time.Duration) { r.now.Wall, r.now.Mono = r.now.Wall.Add(d), r.now.Mono+d }
 
 // run runs one batch. Its effects are nil if it needed no entry.
 func (r *rig) run(commands ...kv.Command) (results []kv.Result, effects *eval.Effects) {

@@ -17,7 +17,7 @@ const drainTimeout = 24 * time.Hour
 
 func (a *app) nodeCommand() *cobra.Command {
 	return noun("node", "Run, restart, drain and remove nodes", a.runCommand(), a.nodeWaitCommand(), a.drainCommand(), a.removeCommand(), a.trustCommand(),
-		a.nodeVouchCommand(), a.nodeSalvageCommand())
+		a.nodeVouchCommand(), a.nodeAcceptTimeCommand(), a.nodeSalvageCommand())
 }
 
 func (a *app) drainCommand() *cobra.Command {

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// misleadOperator steps all of a cell's clocks ahead, and has an operator accept them. It returns after a wait.
+func (s *site) misleadOperator(skew, wait time.Duration) {
+	s.each(func(m *machine) { m.stepClock(skew) })
+	s.wait(wait / 2)
+	s.acceptedStep = max(s.acceptedStep, skew)
+	p := s.cellLeader().process
+	p.post(func() { p.host.AcceptTime() })
+	s.wait(wait / 2)
+	s.each(func(m *machine) {
+		if lead := m.process.cellTime.Now(m.process.time()).Sub(s.trueDate()); (lead - skew).Abs() > time.Second {
+			s.failf("the cell time of %v is %v ahead, not %v", m, lead, skew)
+		}
+	})
+}
+
+func TestStoryALoneCellExpiresNothingByAStepUntilItIsAccepted(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		read := func() *answer {
+			a := st.ask(st.leader(), get(st.family, cellcheck.Fleeting))
+			st.answered(a)
+			return a
+		}
+		put := st.clients.workload.put(st.family, cellcheck.Fleeting)
+		put.TTL = 90 * time.Second
+		st.answered(st.ask(st.leader(), put))
+		st.each(func(m *machine) { m.stepClock(2 * time.Minute) })
+		st.wait(15 * time.Second)
+		st.write()
+		st.must(read().Code == kv.ClockSkew, "a key that may have expired was not refused")
+		st.must(st.leader().process.host.StatusReport().TimeInDoubt, "the leader reports no doubt")
+
+		st.each(func(m *machine) { m.stepClock(0) })
+		st.wait(voteLifetime)
+		a := read()
+		st.must(a.ok() && a.Items[0].Found, "the key has expired early: %v", a.Code)
+
+		st.misleadOperator(2*time.Minute, 4*time.Second)
+		a = read()
+		st.must(a.ok() && !a.Items[0].Found, "the key has outlived a time that was accepted: %v", a.Code)
+	})
+}
+
+// readEventually returns whether the home has a key beside the watched order, once it answers.
+func (l *orderLog) readEventually(name string) (found bool) {
+	for began, answered := l.now, false; !answered; {
+		l.must(l.now-began < fleetPatience, "the home does not answer for %s", name)
+		l.send(l.watched().Home, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: []byte(watchedOrder + name)}}}, func(result kv.Result) {
+			if result.Code == kv.OK {
+				found, answered = result.Items[0].Found, true
+			}
+		})
+		l.until(100*ms, func() bool { return answered })
+	}
+	return found
+}
+
+// Any one cell, or the directory, has its clocks ahead, while it runs or as it starts. Keys with ttls are served throughout.
+func TestStoryNoWrongCellExpiresAKeyEarlyOrStopsTheOthers(t *testing.T) {
+	for _, wrong := range []string{"home", "standby", "directory"} {
+		for _, when := range []string{"it runs", "it starts", "the whole fleet starts"} {
+			t.Run("the "+wrong+" as "+when, func(t *testing.T) {
+				tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+					l.victim = home
+					l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 150 * time.Second})
+					l.placeAndWait("1")
+					s := map[string]*site{"home": home, "standby": standby, "directory": l.directory}[wrong]
+					starting := map[string][]*site{"it starts": {s}, "the whole fleet starts": l.sites()}[when]
+					for _, each := range starting {
+						each.each((*machine).cutPower)
+					}
+					s.each(func(m *machine) { m.stepClock(170 * time.Second) })
+					for _, each := range starting {
+						each.each((*machine).start)
+					}
+					l.must(l.readEventually("hold"), "the key has expired early")
+					l.wait(15 * time.Second)
+					l.mustRun(l.watched().Home, "brief", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: time.Second})
+					l.drain(home)
+					l.must(l.readEventually("hold"), "the key has expired early at its new home")
+
+					s.each(func(m *machine) { m.stepClock(0) })
+					l.wait(voteLifetime)
+					l.must(l.readEventually("hold") && !l.readEventually("brief"), "a key has the wrong expiry")
+				})
+			})
+		}
+	}
+}
+
+func TestStoryAFleetCountsALongPowerCutWithNoOperator(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 90 * time.Second})
+		for _, s := range l.sites() {
+			s.each((*machine).cutPower)
+		}
+		l.wait(100 * time.Second)
+		for _, s := range l.sites() {
+			s.each((*machine).start)
+		}
+		l.must(!l.readEventually("hold"), "the key has outlived its ttl")
+	})
+}

@@ -1,0 +1,170 @@
+package celltime
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// This file doubts time that nobody watched pass.
+//
+// A key that has expired stays expired, so the cell time does not follow its clocks far ahead on their word alone. It holds
+// such a step off, and runs on by the monotonic clock, until a peer, another cell or an operator confirms the later time.
+// The step may be true, as after a freeze of the whole cell, so meanwhile the time is in doubt: it is the cell time or
+// up to Doubt later. A step back expires nothing, and is followed at once.
+//
+// Nobody watches an outage either. A cell that starts must take its clocks' word, but in a fleet its time is Unconfirmed,
+// and its ranges expire nothing by it, until other cells have been asked. See witnesses.go, and
+// journal/6021-doubt-time-that-nobody-watched.md.
+
+// MaxStep is the longest step forward that is taken on trust, and how far apart the times of two cells may be and agree.
+const MaxStep = time.Minute
+
+// A Standing says how well a cell time has been checked outside its cell. The values are part of the nodes' protocol.
+type Standing uint8
+
+const (
+	Unconfirmed Standing = iota // It comes from the clocks of a cell in a fleet, which has just started.
+	Accepted                    // It is not known to be ahead. That is all that a cell which stands alone can know.
+	Witnessed                   // Another cell or an operator has agreed with it since its last large step.
+)
+
+// trust is what a Clock knows of its time beyond the votes. Its times are origins, and zero means none.
+type trust struct {
+	standing Standing
+
+	stored  kv.Timestamp // The latest time that a range on this node had stored when the node started.
+	reached kv.Timestamp // The latest that this node or a peer has had, unless it was Unconfirmed.
+
+	held    kv.Timestamp // That of a majority of the clocks, if it is being held off.
+	refuted bool         // Another cell has shown that the held time is wrong.
+
+	fleet    kv.Timestamp // That of the other cells, if they agree on a later one than this node's.
+	disputed bool         // The time is Unconfirmed because the other cells that answer could not settle it.
+}
+
+// publishedTrust is the part of a trust that any goroutine may read.
+type publishedTrust struct {
+	steady, unconfirmed, wantsWitnesses atomic.Bool
+}
+
+// IsUnconfirmed reports whether the node holds replicas, and has a time that nothing may expire by yet.
+func (p *Published) IsUnconfirmed() bool { return p.outside.unconfirmed.Load() }
+
+// MayExpireKeys reports whether the cell time is Known, and not IsUnconfirmed.
+func (p *Published) MayExpireKeys() bool { return p.Known() && !p.IsUnconfirmed() }
+
+// NoteStored takes the time that a range had stored before the node started. The cell has had that time, so returning
+// to it needs no confirmation.
+func (c *Clock) NoteStored(stored kv.Timestamp, now Reading) {
+	c.trust.stored = max(c.trust.stored, stored.Add(-now.Mono))
+}
+
+// Doubt returns how much later than the cell time the true time may be.
+func (c *Clock) Doubt() time.Duration {
+	latest := c.currentOrigin()
+	if !c.trust.refuted {
+		latest = max(latest, c.trust.held)
+	}
+	if c.trust.standing < Witnessed {
+		latest = max(latest, c.trust.fleet)
+	}
+	return latest.Sub(c.currentOrigin())
+}
+
+// IsInDoubt reports whether the time may need an operator: the clocks must be put right, or else accepted.
+func (c *Clock) IsInDoubt() bool {
+	return c.Doubt() > MaxStep || c.trust.disputed && c.standing() == Unconfirmed
+}
+
+// Accept takes an operator's word that most of the cell's wall clocks are right. The node's peers then follow it. It
+// reports false if the node has no say, because it has no peers or has yet to agree with them.
+func (c *Clock) Accept() bool {
+	if len(c.peers) == 0 || !c.Agreed() {
+		return false
+	}
+	if c.trust.held != 0 {
+		c.setOrigin(c.trust.held)
+	}
+	c.setStanding(Witnessed)
+	return true
+}
+
+func (c *Clock) standing() Standing {
+	if !c.config.InFleet {
+		return Accepted
+	}
+	return c.trust.standing
+}
+
+func (c *Clock) setStanding(s Standing) {
+	c.trust.standing = s
+	c.publishTrust()
+}
+
+// publishTrust follows every change of the trust, the origin or the peers.
+func (c *Clock) publishTrust() {
+	standing, hasPeers := c.standing(), len(c.peers) > 0
+	if standing != Unconfirmed && c.Agreed() {
+		c.trust.reached = max(c.trust.reached, c.currentOrigin())
+	}
+	steady := standing == Witnessed && c.trust.held == 0
+	c.outside.steady.Store(steady)
+	c.outside.unconfirmed.Store(standing == Unconfirmed && hasPeers)
+	c.outside.wantsWitnesses.Store(c.config.InFleet && hasPeers && c.Known() && !steady)
+}
+
+func agree(a, b kv.Timestamp) bool { return a.Sub(b).Abs() <= MaxStep }
+
+// noteMove follows a change of the origin, which was at before.
+func (c *Clock) noteMove(before kv.Timestamp) {
+	origin := c.currentOrigin()
+	if agree(c.trust.held, origin) {
+		c.trust.held, c.trust.refuted = 0, false
+	}
+	switch {
+	case agree(before, origin):
+	case !c.Agreed():
+		c.trust.standing = Unconfirmed // The node is still choosing its first time.
+	default:
+		c.trust.standing = min(c.trust.standing, Accepted)
+	}
+	c.publishTrust()
+}
+
+// followMajority moves the cell time to where a majority of the clocks demand, unless that is too far ahead.
+func (c *Clock) followMajority(target kv.Timestamp) {
+	t := &c.trust
+	if c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep+c.tolerance() {
+		t.held, t.refuted = 0, false
+		c.setOrigin(target)
+		return
+	}
+	if !agree(t.held, target) {
+		// The monotonic clocks may have stood still. Leases and lags must allow for that at once.
+		for tally := range tallies {
+			c.skipTo(tally, target.Sub(max(t.held, c.currentOrigin())))
+		}
+		t.refuted = false
+	}
+	t.held = target
+	c.publishTrust()
+}
+
+// notePeerStanding takes what a peer knows of its own cell time, whose origin is no earlier than given.
+func (c *Clock) notePeerStanding(standing Standing, origin kv.Timestamp) {
+	if standing == Unconfirmed {
+		return
+	}
+	c.trust.reached = max(c.trust.reached, origin)
+	if !c.Agreed() {
+		return
+	}
+	if c.standing() == Unconfirmed && !agree(origin, c.currentOrigin()) {
+		c.setOrigin(origin)
+	}
+	if standing > c.standing() && agree(origin, c.currentOrigin()) {
+		c.setStanding(standing)
+	}
+}
