@@ -109,6 +109,11 @@ func (e *Evaluator) answerAgain(first record, ops []kv.Op, p keyspace.Position) 
 	if answer.Code == kv.TooOld {
 		return first.outcomeOnly(), nil
 	}
+	if first.mayLackItsValue() {
+		if same, err := e.readLackingValue(&first, ops, p); !same {
+			return first.outcomeOnly(), err
+		}
+	}
 	for i := range answer.Items {
 		if err := e.restoreValue(&answer.Items[i], ops[:answer.FailedOp+i+1], p); err != nil {
 			return kv.Result{}, err
@@ -123,7 +128,7 @@ func (e *Evaluator) answerAgain(first record, ops []kv.Op, p keyspace.Position) 
 
 // restoreValue looks for the value that the last of ops found, if its item is abridged. An earlier one may have put it.
 func (e *Evaluator) restoreValue(item *kv.Item, ops []kv.Op, p keyspace.Position) error {
-	if !isAbridged(*item) {
+	if restore(item, nil); !isAbridged(*item) {
 		return nil
 	}
 	if err := e.restoreShared(item, p); err != nil {
@@ -166,6 +171,7 @@ func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerp
 		e.shareValues(&rec, p)
 	}
 	if id.Dated() || fleet.IsSystem(e.bounds.Table) { // The scheduler's writes are undated, and guard themselves.
+		rec.markEmptyValue()
 		e.keep(Retry{Position: p, ID: id, Record: rec.encode()})
 		return
 	}

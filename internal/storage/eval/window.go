@@ -101,7 +101,11 @@ func sum(sizes []uint32) (total uint32) {
 // ringsDue reports for each ring whether its oldest slot should be dropped.
 func (e *Evaluator) ringsDue() (first, second bool) {
 	w := &e.batch.Meta.Window
-	return w.dueToTurn(e.now.Wall, e.limits.RetryWindow), w.OwnIDAge >= e.limits.ownIDLife()/(Slots-1)
+	window := e.limits.RetryWindow
+	if e.Following() {
+		window += window / sharingsPerWindow // A record that shares a value may be that much younger, and its stream may have stopped.
+	}
+	return w.dueToTurn(e.now.Wall, window), w.OwnIDAge >= e.limits.ownIDLife()/(Slots-1)
 }
 
 // windowNeedsEntry reports whether the window should change even if nothing is written.
