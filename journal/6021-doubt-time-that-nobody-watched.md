@@ -39,6 +39,14 @@ The refusal is `clock_skew` with no time, since released clients know no new cod
 [5807](5807-independent-tests-of-4013f4c7-and-the-last-fixes.md) suspected that it takes a time up to 2 s early. It did: vague votes counted as a dispute, which is settled by the earliest bound.
 A node now takes its own clock if every vote allows that. Waiting for sharper votes was the other choice, and would never end on a slow network.
 
+## What an independent test found
+
+It ran 30 scenes on real processes, and two expired keys early.
+
+- Every clock of a fleet stepped a day ahead, and one cell and the directory then restarted. Those two outvoted the cell that had watched the true time, because a cell in doubt
+  counted for no more than one that had just started. It now counts for more, so those that start take its time and its doubt.
+- The clocks stepped 50 s ahead every 2 s, and each step was followed. Steps now count together, less what drift can explain.
+
 ## Tests that changed
 
 - `TestClocksThatStepTogetherAreFollowed` demanded that a step of a year ahead be followed, which is the bug. It now steps ahead by a minute, and back by a year as before.
@@ -49,6 +57,6 @@ A node now takes its own clock if every vote allows that. Waiting for sharper vo
 
 - A cell that stands alone and starts ahead expires its keys. So it may if most of its nodes restart together with such clocks, if they agree before they hear a survivor.
 - A cell that stands alone, and was frozen or has run with clocks over a minute behind, needs `node accept-time` or a restart before it serves ttls again. That is a new cost.
-- Steps of up to a minute are followed, however many there are.
+- Clocks that gain less than a tenth are followed for ever, as a fast monotonic clock would be.
 - A cell of a fleet that starts ahead still stamps versions by that time until it is corrected, so its later cut-offs lie in the future, as they did before.
 - The random simulations step a whole cell by a minute at most, and single clocks by up to 3. Larger steps of whole cells are only in stories.

@@ -85,6 +85,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 	if !c.Agreed() && m.CellTime != 0 {
 		c.Follow(m.CellTime, readAfter, arrived, now)
 	}
+	c.trust.forgiveDrift(arrived)
 	c.notePeerStanding(m.Standing, m.CellTime.Add(-arrived))
 	switch {
 	case !c.Agreed():

@@ -18,7 +18,8 @@ import (
 // and its ranges expire nothing by it, until other cells have been asked. See witnesses.go, and
 // journal/6021-doubt-time-that-nobody-watched.md.
 
-// MaxStep is the longest step forward that is taken on trust, and how far apart the times of two cells may be and agree.
+// MaxStep is the most that recent steps forward may add up to and be taken on trust. It is also how far
+// apart the times of two cells may be and agree.
 const MaxStep = time.Minute
 
 // A Standing says how well a cell time has been checked outside its cell. The values are part of the nodes' protocol.
@@ -37,6 +38,11 @@ type trust struct {
 	stored  kv.Timestamp // The latest time that a range on this node had stored when the node started.
 	reached kv.Timestamp // The latest that this node or a peer has had, unless it was Unconfirmed.
 
+	// stepped is how far the node's own time has lately moved beyond its highest. It shrinks as fast as clocks may drift.
+	stepped   time.Duration
+	steppedAt time.Duration
+	highest   kv.Timestamp
+
 	held    kv.Timestamp // That of a majority of the clocks, if it is being held off.
 	refuted bool         // Another cell has shown that the held time is wrong.
 
@@ -46,7 +52,7 @@ type trust struct {
 
 // publishedTrust is the part of a trust that any goroutine may read.
 type publishedTrust struct {
-	steady, unconfirmed, wantsWitnesses atomic.Bool
+	witnessed, steady, unconfirmed, wantsWitnesses atomic.Bool
 }
 
 // IsUnconfirmed reports whether the node holds replicas, and has a time that nothing may expire by yet.
@@ -107,12 +113,27 @@ func (c *Clock) setStanding(s Standing) {
 func (c *Clock) publishTrust() {
 	standing, hasPeers := c.standing(), len(c.peers) > 0
 	if standing != Unconfirmed && c.Agreed() {
-		c.trust.reached = max(c.trust.reached, c.currentOrigin())
+		c.trust.noteOwn(c.currentOrigin())
 	}
 	steady := standing == Witnessed && c.trust.held == 0
+	c.outside.witnessed.Store(standing == Witnessed)
 	c.outside.steady.Store(steady)
 	c.outside.unconfirmed.Store(standing == Unconfirmed && hasPeers)
 	c.outside.wantsWitnesses.Store(c.config.InFleet && hasPeers && c.Known() && !steady)
+}
+
+func (t *trust) noteOwn(origin kv.Timestamp) {
+	if highest := max(t.highest, t.stored); t.highest != 0 && origin > highest {
+		t.stepped = min(t.stepped+origin.Sub(highest), MaxStep)
+	}
+	t.highest = max(t.highest, origin)
+	t.reached = max(t.reached, origin)
+}
+
+// forgiveDrift takes off the steps what drift can explain.
+func (t *trust) forgiveDrift(mono time.Duration) {
+	t.stepped = max(0, t.stepped-maxDrift(mono-t.steppedAt))
+	t.steppedAt = mono
 }
 
 func agree(a, b kv.Timestamp) bool { return a.Sub(b).Abs() <= MaxStep }
@@ -136,18 +157,18 @@ func (c *Clock) noteMove(before kv.Timestamp) {
 // followMajority moves the cell time to where a majority of the clocks demand, unless that is too far ahead.
 func (c *Clock) followMajority(target kv.Timestamp) {
 	t := &c.trust
-	if c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep+c.tolerance() {
+	if c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep-t.stepped+c.tolerance() {
 		t.held, t.refuted = 0, false
 		c.setOrigin(target)
 		return
 	}
-	if !agree(t.held, target) {
+	if further := target.Sub(max(t.held, c.currentOrigin())); further > c.tolerance() {
 		// The monotonic clocks may have stood still. Leases and lags must allow for that at once.
 		for tally := range tallies {
-			c.skipTo(tally, target.Sub(max(t.held, c.currentOrigin())))
+			c.skipTo(tally, further)
 		}
-		t.refuted = false
 	}
+	t.refuted = t.refuted && agree(t.held, target)
 	t.held = target
 	c.publishTrust()
 }

@@ -57,6 +57,20 @@ func TestANodeThatRestartsWhileItIsStarvedTakesNoStepThatItsPeersHoldOff(t *test
 	n.expect(0, 2*n.delay)
 }
 
+func TestSmallStepsForwardCountTogether(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	n.run(10 * time.Second)
+	for steps := range time.Duration(20) {
+		n.stepAll((steps + 1) * 50 * time.Second)
+	}
+	n.expect(50*time.Second, 0)
+	n.expectDoubt(950 * time.Second)
+
+	n.stepAll(100 * time.Second)
+	n.run(10 * time.Minute)
+	n.expect(100*time.Second, 0) // Drift can explain that much by now.
+}
+
 func TestAnOperatorsWordAtOneNodeMovesItsCell(t *testing.T) {
 	n := steppedAhead(t)
 	if !n.nodes[1].Accept() {
@@ -112,14 +126,17 @@ func startInFleet(t *testing.T, skew time.Duration) *network {
 }
 
 type witness struct {
-	skew   time.Duration
-	steady bool
+	skew    time.Duration
+	steady  bool
+	holding bool // Its time was witnessed, and its clocks have stepped since.
 }
 
 func (n *network) judge(at *node, witnesses ...witness) {
 	var testimonies []celltime.Testimony
 	for _, w := range witnesses {
-		testimonies = append(testimonies, celltime.Testimony{Time: epoch.Add(n.now + w.skew), Steady: w.steady, Arrived: n.read(at).Mono})
+		testimonies = append(testimonies, celltime.Testimony{
+			Time: epoch.Add(n.now + w.skew), Witnessed: w.steady || w.holding, Steady: w.steady, Arrived: n.read(at).Mono,
+		})
 	}
 	at.Judge(testimonies)
 }
@@ -137,6 +154,7 @@ func TestOtherCellsSettleTheTimeOfACellThatStarts(t *testing.T) {
 		"ahead of a running cell":              {skew: day, witnesses: []witness{steady}},
 		"ahead of two that start":              {skew: day, witnesses: []witness{right, right}},
 		"ahead, and so is another":             {skew: day, witnesses: []witness{{skew: day}, steady}},
+		"ahead, with one, of one in doubt":     {skew: day, witnesses: []witness{{skew: day}, {holding: true}}, doubt: day},
 		"ahead of the only other":              {skew: day, witnesses: []witness{right}, unconfirmed: true, time: day},
 		"behind a running cell":                {skew: -day, witnesses: []witness{steady}, time: -day, doubt: day},
 		"the only other is ahead":              {witnesses: []witness{{skew: day}}},
@@ -154,7 +172,7 @@ func TestOtherCellsSettleTheTimeOfACellThatStarts(t *testing.T) {
 				}
 				n.judge(each, c.witnesses...)
 			}
-			if c.skew <= 0 || c.witnesses[len(c.witnesses)-1].steady {
+			if c.skew <= 0 || c.witnesses[len(c.witnesses)-1] != right {
 				n.expectDoubt(c.doubt)
 			}
 			n.stepAll(0)
@@ -177,10 +195,11 @@ func TestOtherCellsSettleAStep(t *testing.T) {
 		witnesses   []witness
 		time, doubt time.Duration
 	}{
-		"nobody answers":       {doubt: day},
-		"all have stepped":     {witnesses: []witness{{}, {}}, doubt: day},
-		"it is false":          {witnesses: []witness{{steady: true}, {skew: day}}},
-		"this cell was frozen": {witnesses: []witness{{skew: day, steady: true}}, time: day},
+		"nobody answers":          {doubt: day},
+		"all have stepped":        {witnesses: []witness{{holding: true}, {holding: true}}, doubt: day},
+		"the others then started": {witnesses: []witness{{skew: day}, {skew: day}}, doubt: day},
+		"it is false":             {witnesses: []witness{{steady: true}, {skew: day}}},
+		"this cell was frozen":    {witnesses: []witness{{skew: day, steady: true}}, time: day},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startInFleet(t, 0)
@@ -188,7 +207,7 @@ func TestOtherCellsSettleAStep(t *testing.T) {
 			n.run(time.Second)
 			n.stepAll(day)
 			for _, each := range n.nodes {
-				if each.IsSteady() {
+				if each.Testify(0).Steady {
 					t.Errorf("node %d would vouch for its time", each.id)
 				}
 				n.judge(each, c.witnesses...)

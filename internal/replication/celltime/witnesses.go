@@ -15,8 +15,8 @@ import (
 type Testimony struct {
 	Time kv.Timestamp `json:"time"`
 
-	// Steady says that the time is Witnessed, and that the cell's own clocks do not dispute it.
-	Steady bool `json:"steady,omitempty"`
+	Witnessed bool `json:"witnessed,omitempty"` // See Standing.
+	Steady    bool `json:"steady,omitempty"`    // It is Witnessed, and the cell's own clocks do not dispute it.
 
 	// Arrived is the asker's monotonic clock, when it had the answer.
 	Arrived time.Duration `json:"-"`
@@ -25,18 +25,20 @@ type Testimony struct {
 // origin is never later than the witness's.
 func (t Testimony) origin() kv.Timestamp { return t.Time.Add(-t.Arrived) }
 
-// IsSteady returns Testimony.Steady for this node's time.
-func (p *Published) IsSteady() bool { return p.outside.steady.Load() }
+// Testify returns what to tell another cell, given the cell time.
+func (p *Published) Testify(now kv.Timestamp) Testimony {
+	return Testimony{Time: now, Witnessed: p.outside.witnessed.Load(), Steady: p.outside.steady.Load()}
+}
 
 // WantsWitnesses reports whether the node should ask other cells for the time, and give their answers to Judge.
 func (p *Published) WantsWitnesses() bool { return p.outside.wantsWitnesses.Load() }
 
-// A backing is how many cells have some time. One that has kept a witnessed time outweighs any number that have not,
-// since cells that start or step together may share a wrong time service.
-type backing struct{ steady, cells int }
+// A backing is how many cells have some time. One that is steady outweighs any number that are not, and so does one that has
+// kept a witnessed time, since cells that start or step together may share a wrong time service.
+type backing struct{ steady, witnessed, cells int }
 
 func (b backing) compare(other backing) int {
-	return cmp.Or(b.steady-other.steady, b.cells-other.cells)
+	return cmp.Or(b.steady-other.steady, b.witnessed-other.witnessed, b.cells-other.cells)
 }
 
 // Judge takes the answers of one round of questions.
@@ -68,6 +70,7 @@ func (c *Clock) Judge(testimonies []Testimony) {
 		c.agreed.Store(true)
 		c.setOrigin(best)
 		t.standing = Witnessed
+		t.held, t.refuted = own, backed.steady > 0
 	}
 	c.publishTrust()
 }
@@ -92,6 +95,9 @@ func (c *Clock) backingOf(origin kv.Timestamp, testimonies []Testimony) (b backi
 	if agree(origin, c.currentOrigin()) || agree(origin, c.trust.held) {
 		b.cells++
 	}
+	if agree(origin, c.currentOrigin()) && c.trust.standing == Witnessed {
+		b.witnessed++
+	}
 	for _, w := range testimonies {
 		if !agree(origin, w.origin()) {
 			continue
@@ -99,6 +105,9 @@ func (c *Clock) backingOf(origin kv.Timestamp, testimonies []Testimony) (b backi
 		b.cells++
 		if w.Steady {
 			b.steady++
+		}
+		if w.Witnessed {
+			b.witnessed++
 		}
 	}
 	return b

@@ -29,7 +29,7 @@ func (c *timeChecker) setMap(m *fleet.Map) {
 }
 
 func (c *timeChecker) testify(t *actor.Task, _ *struct{}) (celltime.Testimony, error) {
-	return celltime.Testimony{Time: t.Wall(), Steady: c.clock.IsSteady()}, nil
+	return c.clock.Testify(t.Wall()), nil
 }
 
 func (c *timeChecker) run(t *actor.Task) {
