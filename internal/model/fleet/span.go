@@ -106,6 +106,9 @@ type Span struct {
 	// after a failover, an adoption, or the loss of the only copy. It is zero if there has been none. See kv.IfLossEpoch.
 	LossEpoch Epoch `json:"loss_epoch,omitempty"`
 
+	// Whole has the latest run of failovers that lost no write that had waited. Read it through WholeSince.
+	Whole WholeFailovers `json:"whole,omitzero"`
+
 	// Lossless lists the latest adoptions of a shard's home that lost nothing, by the old standby's word or the directory's.
 	Lossless []Adoption `json:"lossless,omitempty"`
 
@@ -142,9 +145,15 @@ type Span struct {
 	Standby  *Follower `json:"standby,omitempty"`
 	Incoming *Follower `json:"incoming,omitempty"`
 
-	RetiredCopies []RetiredCopy `json:"remnants,omitempty"`
+	// A write that waits may count on the Keeper in place of the Standby. The OldKeeper no longer counts, but may have
+	// acknowledged writes that the Standby lacks, until SpanReport.OldKeeperCovered.
+	Keeper    *Keeper `json:"keeper,omitempty"`
+	OldKeeper *Keeper `json:"old_keeper,omitempty"`
 
-	// Holders gives, for the name of each cell that has a copy, that cell's ID. A cell that is founded again under an
+	RetiredCopies []RetiredCopy `json:"remnants,omitempty"`
+	RetiredLogs   []RetiredLog  `json:"retired_logs,omitempty"`
+
+	// Holders gives, for the name of each cell that has a copy or a log, that cell's ID. A cell that is founded again under an
 	// old name has none of the old one's data, so the name alone must never make it a home or a standby.
 	Holders map[string]string `json:"holders,omitempty"`
 }
@@ -164,13 +173,17 @@ type RetiredCopy struct {
 
 	// PriorLoss is the span's LossEpoch before that failover, or with ByAdoption before the adoption that retired this standby.
 	// HomeWentBack says that the copy's cell was known to be on old disks at that failover, so that the copy may lack writes
-	// which were dropped. Only the spans of inventories' shards record these.
+	// which were dropped. Only the spans of inventories' shards record the last two.
 	PriorLoss    Epoch `json:"prior_loss,omitempty"`
 	ByAdoption   bool  `json:"by_adoption,omitempty"`
 	HomeWentBack bool  `json:"home_went_back,omitempty"`
 	// Fence is the revision that fenced the span, if that failover counted on NewHome to have all that it had confirmed. A new
 	// home that cannot show that stays closed too. See Verification.
 	Fence Revision `json:"fence,omitempty"`
+
+	// Keepers are those of the epoch that failed, the older first. The new home applies the tail of each one's log before
+	// it opens. They are dropped as the Cut is recorded, or become RetiredLogs if it is Uncertain.
+	Keepers []Keeper `json:"keepers,omitempty"`
 
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.

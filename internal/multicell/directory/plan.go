@@ -142,9 +142,7 @@ func (d *draft) resume(s fleet.Span, what string) {
 	d.put(s, what)
 }
 
-func awaitsCut(s fleet.Span) bool {
-	return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return !r.CutKnown })
-}
+func awaitsCut(s fleet.Span) bool { return s.AwaitsCut() }
 
 // withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far. A copy that was
 // set aside after a restore is doubted too, because its later disks may be put back.
@@ -173,6 +171,7 @@ func (d *draft) recordCuts(s fleet.Span) {
 			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
 			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan
 			s.RetiredCopies[i].CutKnown, news = true, true
+			s.NoteCut(s.RetiredCopies[i])
 		}
 	}
 	if news {

@@ -1,0 +1,5 @@
+//go:build keepers
+
+package node
+
+const namesKeepers = true
