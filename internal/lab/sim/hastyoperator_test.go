@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -36,17 +35,6 @@ func TestHastyOperatorSeeds(t *testing.T) {
 	leaveToFullRun(t)
 	wanted := Happenings{lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit, lostDeleteUndone, ownIDRecalled, lostExpiredListed, restartAdopted, cellGivenUp}
 	sweep(t, runHastyOperator, seedsToRun(quickHastySeeds), quickHastySeeds, wanted)
-}
-
-// In this run, a home is restored to before deletes that it took while the directory was down, and is adopted.
-func TestASalvageListsTheDeletesThatAHomeLostUnseen(t *testing.T) {
-	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "hasty-3", Symptom: `a lost delete`, ByChance: true}) {
-		return
-	}
-	if outcome := runHastyOperator(8100257, openTrace(t)); outcome.Failure != nil {
-		t.Error(outcome.Failure)
-	}
 }
 
 type hastyOperator struct {

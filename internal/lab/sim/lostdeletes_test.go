@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -176,6 +177,38 @@ func TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked(t *testing.
 		l.routes.detained = nil
 		l.wait(15 * time.Second)
 		l.must(l.salvageable()[watchedOrder+"1"], "after the check, the delete is not among the writes")
+	})
+}
+
+// No mark shows the deletes, because the directory was down for them. A key with a ttl is listed for as long as it is back.
+func TestStoryASalvageListsTheDeletesThatAHomeLostUnseen(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		const briefly = 2 * time.Minute
+		brief, lasting, plain := watchedOrder+"brief", watchedOrder+"lasting", watchedOrder+"plain"
+		put := func(key string, ttl time.Duration) kv.Op { return kv.Op{Kind: kv.Put, Key: []byte(key), TTL: ttl} }
+		l.send(l.watched().Home, kv.Command{Ops: []kv.Op{put(brief, briefly), put(lasting, time.Hour), put(plain, 0)}}, func(kv.Result) {})
+		expiry := l.now + briefly
+		l.wait(2 * time.Second)
+		goBack := home.prepareRestore()
+		l.directory.each((*machine).cutPower)
+		remove := func(key string) kv.Op { return kv.Op{Kind: kv.Delete, Key: []byte(key)} }
+		l.send(l.watched().Home, kv.Command{Ops: []kv.Op{remove(brief), remove(lasting), remove(plain)}}, func(kv.Result) {})
+		l.wait(2 * time.Second)
+		goBack()
+		l.directory.calm()
+		l.mustNeedAdoption(home)
+		l.settle()
+		deletes := l.possibleDeletes()
+		l.must(slices.Equal(deletes, []string{brief, lasting, plain}), "at first, the salvage lists as deleted %v", deletes)
+
+		l.wait(expiry + time.Second - l.now)
+		deletes = l.possibleDeletes()
+		l.must(slices.Equal(deletes, []string{lasting, plain}), "after one key's ttl, the salvage lists as deleted %v", deletes)
+		var read kv.Result
+		l.send(l.watched().Home, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: []byte(brief)}}}, func(result kv.Result) { read = result })
+		l.wait(time.Second)
+		l.must(len(read.Items) == 1 && !read.Items[0].Found, "a key that is no longer listed reads as %+v", read)
 	})
 }
 

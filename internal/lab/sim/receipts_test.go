@@ -178,13 +178,14 @@ func (rs *receipts) noteSalvage(page fleet.SalvagePage) {
 
 // mustBeServedOrListed is the last check. The fleet must have settled, and every cell must have been salvaged.
 func (rs *receipts) mustBeServedOrListed() {
-	homes := map[fleet.SpanID]map[string]string{}
+	homes := map[fleet.SpanID]map[string]bool{}
 	for _, s := range rs.chronicle.Map.Spans {
-		homes[s.ID] = rs.rows(s, s.Home)
+		homes[s.ID] = rs.servedKeys(s)
 	}
+	rs.wait(time.Second) // For the homes' answers.
 	for _, r := range rs.all {
 		rows := homes[rs.spanFor(r).ID]
-		_, served := rows[r.key]
+		served := rows[r.key]
 		if r.excused {
 			continue
 		}
@@ -192,10 +193,23 @@ func (rs *receipts) mustBeServedOrListed() {
 			rs.must(rs.listed[listing{r.key, false}], "a lost write: no home has, and no salvage listed, %v", r)
 			rs.tally[lostWriteListed]++
 		}
-		if _, present := rows[string(r.op.Key)]; r.op.Key != nil {
-			rs.mustListLostOp(r, !served, present)
+		if r.op.Key != nil {
+			rs.mustListLostOp(r, !served, rows[string(r.op.Key)])
 		}
 	}
+}
+
+// servedKeys returns the keys that a span's home gives to clients. An expired row stays stored until the next sweep, so
+// the home is asked for each that is past its expiry.
+func (rs *receipts) servedKeys(s fleet.Span) map[string]bool {
+	keys := map[string]bool{}
+	for _, c := range rs.dump(s, s.Home) {
+		keys[string(c.Key)] = true
+		if c.Row.Expires != 0 && c.Row.Expires <= kv.Timestamp(epoch.Add(rs.now).UnixMicro()) {
+			rs.lookAtHome(&receipt{table: s.Table, key: string(c.Key), position: c.Position}, func(uint64) { delete(keys, string(c.Key)) })
+		}
+	}
+	return keys
 }
 
 // mustListLostOp checks what a transaction did to its other key. While no cell has gone back, all that was dropped is
