@@ -14,9 +14,6 @@ type Keeper struct {
 	// The halves of a split span share the log.
 	Copy
 
-	// Stream is shared by the logs that one cell keeps for one Lane of one home. It carries no copies.
-	Stream StreamID `json:"stream"`
-
 	// Added is the revision that named it. A home whose role is older has never counted it.
 	Added Revision `json:"added"`
 }

@@ -192,6 +192,9 @@ type RetiredCopy struct {
 
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 
+	// StreamedTo is where the standby's own stream was cut, if a keeper's tail took it further. Otherwise it is zero.
+	StreamedTo kv.Timestamp `json:"streamed_to,omitempty"`
+
 	// NewHomeBegan bounds the versions that the new home had when it took over. It comes with the Cut, and is zero if unknown.
 	NewHomeBegan kv.Version `json:"new_home_began,omitempty"`
 
@@ -295,6 +298,7 @@ type Cut struct {
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 	Uncertain       bool            `json:"uncertain,omitempty"`
 	NewHomeBegan    kv.Version      `json:"new_home_began,omitempty"`
+	Streamed        kv.Timestamp    `json:"streamed,omitempty"` // See RetiredCopy.StreamedTo.
 }
 
 // Drops reports whether a write lies beyond the cut.

@@ -170,6 +170,7 @@ func (d *draft) recordCuts(s fleet.Span) {
 			}
 			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
 			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan
+			s.RetiredCopies[i].StreamedTo = cut.Streamed
 			s.RetiredCopies[i].CutKnown, news = true, true
 			s.NoteCut(s.RetiredCopies[i])
 		}
