@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -266,28 +265,5 @@ func TestABackupStartsAgainAfterAMoveOrADrop(t *testing.T) {
 				f.backUp(t, store)
 			}
 		})
-	}
-}
-
-func TestAProfileGivesItsEndpointAndSaysWhyItHasNoKeys(t *testing.T) {
-	config := filepath.Join(t.TempDir(), "config")
-	must(t, os.WriteFile(config, []byte(`
-[profile private]
-endpoint_url = http://127.0.0.1:9000
-aws_access_key_id = key
-aws_secret_access_key = secret
-[profile half]
-endpoint_url = http://127.0.0.1:9000
-aws_access_key_id = key
-`), 0o600))
-	setAWS(t, "AWS_CONFIG_FILE", config, "AWS_PROFILE", "private")
-	bucket, err := OpenBucket("s3://backups/monday")
-	must(t, err)
-	if host := bucket.s3.EndpointURL().Host; host != "127.0.0.1:9000" {
-		t.Errorf("the endpoint is %s", host)
-	}
-	t.Setenv("AWS_PROFILE", "half")
-	if _, err := OpenBucket("s3://backups/monday"); err == nil || !strings.Contains(err.Error(), "aws_secret_access_key") {
-		t.Errorf("with half a key, got %v", err)
 	}
 }

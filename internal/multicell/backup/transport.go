@@ -30,8 +30,25 @@ func newStorageTransport(patience time.Duration) storageTransport {
 	return storageTransport{t}
 }
 
-// RoundTrip reads the whole answer, unless that is an object. A download goes on from where it broke.
+// mostTokenRequests is how often the keys of a role are asked for in a row.
+const mostTokenRequests = 5
+
+// RoundTrip repeats a request for a role's keys, since the library repeats only those for the storage.
 func (t storageTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	asksForKeys := req.Header.Get("Content-Type") == "application/x-www-form-urlencoded"
+	for sent := 1; ; sent++ {
+		resp, err := t.send(req)
+		if !asksForKeys || sent == mostTokenRequests || err == nil && resp.StatusCode < http.StatusInternalServerError {
+			return resp, err
+		}
+		time.Sleep(time.Duration(sent) * 200 * time.Millisecond)
+		req = req.Clone(req.Context())
+		req.Body, _ = req.GetBody() // It is a string.
+	}
+}
+
+// send reads the whole answer, unless that is an object. A download goes on from where it broke.
+func (t storageTransport) send(req *http.Request) (*http.Response, error) {
 	resp, err := t.Transport.RoundTrip(req)
 	if isDownload := req.Method == http.MethodGet && req.URL.RawQuery == ""; err != nil || isDownload {
 		return resp, err

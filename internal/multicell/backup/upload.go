@@ -118,15 +118,11 @@ func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(Pie
 	var pieces []minio.CompletePart
 	last := Piece{Cursor: from}
 	for number := 1; !last.Cursor.Done; number++ {
-		target, err := b.s3.Presign(ctx, http.MethodPut, b.name, object, urlLife, url.Values{"uploadId": {id}, "partNumber": {strconv.Itoa(number)}})
-		if err != nil {
-			return b.failure(err)
-		}
-		req := PieceRequest{URL: target.String(), Cursor: last.Cursor, Tally: last.Tally, Size: usualPiece}
+		req := PieceRequest{Cursor: last.Cursor, Tally: last.Tally, Size: usualPiece}
 		if number > mostUsualPieces {
 			req.Size = largestPiece
 		}
-		if last, err = send(req); err != nil {
+		if last, err = b.sendSigned(ctx, object, url.Values{"uploadId": {id}, "partNumber": {strconv.Itoa(number)}}, req, send); err != nil {
 			return err
 		}
 		if last.ETag != "" {
@@ -143,6 +139,30 @@ func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(Pie
 		return b.failure(err)
 	}
 	return last.Tally.describe(f)
+}
+
+// sendSigned sends a piece again if the keys that signed its URL have been replaced meanwhile. Those of a role last an hour.
+func (b *Bucket) sendSigned(ctx context.Context, object string, query url.Values, req PieceRequest, send func(PieceRequest) (Piece, error)) (piece Piece, err error) {
+	const mostSignatures = 3
+	for range mostSignatures {
+		target, failure := b.s3.Presign(ctx, http.MethodPut, b.name, object, urlLife, query)
+		if failure != nil {
+			return piece, b.failure(failure)
+		}
+		if err != nil && sessionOf(target.String()) == sessionOf(req.URL) {
+			break
+		}
+		req.URL = target.String()
+		if piece, err = send(req); !hasCode(err, CodeStorage) {
+			break
+		}
+	}
+	return piece, err
+}
+
+func sessionOf(signedURL string) string {
+	target, _ := url.Parse(signedURL) // The library has made it.
+	return target.Query().Get("X-Amz-Security-Token")
 }
 
 // complete joins an upload's pieces. If the first answer is lost, the repeat finds no upload, but the object is there.
