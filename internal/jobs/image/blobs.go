@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 )
 
@@ -28,25 +29,19 @@ func (s *Store) ensureBlob(ctx context.Context, b Blob) error {
 }
 
 // entry returns the blob's name in the cache.
-func (b Blob) entry() string { return b.key(b.Digest) + blobSuffix }
+func (b Blob) entry() string { return b.key() + blobSuffix }
 
 // download tries each ancestor, and then the origin. If that is down, any node that has the blob will do.
 func (s *Store) download(b Blob, part string) error {
 	if _, _, isLayout := b.layout(); !isLayout && s.cfg.Peers.Addrs != nil {
-		for _, addr := range ancestors(s.cfg.Peers.Self, s.cfg.Peers.Addrs(), b.key(b.Digest)) {
+		for _, addr := range ancestors(s.cfg.Peers.Self, s.cfg.Peers.Addrs(), b.key()) {
 			err := s.copyFromPeer(addr, BlobRequest{Blob: b}, part)
 			if _, ofOrigin := errors.AsType[originError](err); err == nil || ofOrigin {
 				return err
 			}
 		}
 	}
-	err := s.copyBlob(b, part, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
-		body, err := b.openAtOrigin(ctx, s.cfg.Open)
-		if err != nil {
-			return nil, originError{err}
-		}
-		return body, nil
-	})
+	err := s.copyFromOrigin(b, part)
 	if errors.Is(err, ErrNoAnswer) && s.cfg.Peers.Addrs != nil {
 		for addr := range s.holders(b) {
 			if s.copyFromPeer(addr, BlobRequest{Blob: b, OnlyCached: true}, part) == nil {
@@ -57,18 +52,50 @@ func (s *Store) download(b Blob, part string) error {
 	return err
 }
 
+// mostBreaks is how often a download from a registry may break or stall.
+const mostBreaks = 3
+
+// A breakError says that a source has gone silent, or has stopped halfway.
+type breakError struct{ error }
+
+// copyFromOrigin starts again after a break. The library repeats only the requests that fail at once.
+func (s *Store) copyFromOrigin(b Blob, part string) error {
+	for breaks := 1; ; breaks++ {
+		err := s.copyBlob(b, part, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
+			body, err := b.openAtOrigin(ctx, s.cfg.Open)
+			if err != nil {
+				return nil, originError{err}
+			}
+			return body, nil
+		})
+		if _, broke := errors.AsType[breakError](err); !broke {
+			return err
+		} else if breaks == mostBreaks {
+			return originError{fmt.Errorf("%w: %w", ErrNoAnswer, err)}
+		}
+	}
+}
+
 func (s *Store) copyFromPeer(addr string, req BlobRequest, part string) error {
 	return s.copyBlob(req.Blob, part, func(ctx context.Context, progress func()) (io.ReadCloser, error) {
 		return s.openAtPeer(ctx, addr, req, progress)
 	})
 }
 
-func (s *Store) copyBlob(b Blob, part string, open func(_ context.Context, progress func()) (io.ReadCloser, error)) error {
+func (s *Store) copyBlob(b Blob, part string, open func(_ context.Context, progress func()) (io.ReadCloser, error)) (err error) {
 	ctx, giveUp := context.WithCancelCause(s.ctx)
 	defer giveUp(nil)
-	stall := time.AfterFunc(stallPatience, func() { giveUp(fmt.Errorf("nothing came for %v", stallPatience)) })
+	silence := fmt.Errorf("nothing came for %v", s.patience)
+	stall := time.AfterFunc(s.patience, func() { giveUp(silence) })
 	defer stall.Stop()
-	progress := func() { stall.Reset(stallPatience) }
+	defer func() {
+		if err != nil && context.Cause(ctx) == silence {
+			err = breakError{silence}
+		} else if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) {
+			err = breakError{err}
+		}
+	}()
+	progress := func() { stall.Reset(s.patience) }
 	body, err := open(ctx, progress)
 	if err != nil {
 		return err

@@ -50,9 +50,10 @@ func (s *Store) Fetch(ctx context.Context, source Source) (_ *Image, release fun
 		layers = append(layers, Blob{Source: source, Digest: layer.Digest})
 	}
 	digest, _ := source.digest() // It has led to the manifest.
-	entry := source.key(digest) + s.treeSuffix()
+	whole := Blob{Source: source, Digest: digest}
+	entry := whole.key() + s.treeSuffix()
 	release = s.Hold(entry)
-	err = s.ensure(ctx, entry, Blob{Source: source, Digest: digest}, func(part string) error { return s.unpack(layers, config.Config.WorkingDir, part) })
+	err = s.ensure(ctx, entry, whole, func(part string) error { return s.unpack(layers, config.Config.WorkingDir, part) })
 	if err != nil {
 		release()
 		return nil, nil, err

@@ -19,16 +19,14 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 )
 
-// serveImage starts a registry that has one image.
-func serveImage(t *testing.T) (_ Source, takeDown func()) {
-	var down atomic.Bool
+// serveImage starts a registry that has one image. From then on, meddle sees each request first, and may answer it.
+func serveImage(t *testing.T, meddle func(http.ResponseWriter, *http.Request, http.Handler) (answered bool)) Source {
+	var pushed atomic.Bool
 	images := registry.New(registry.Logger(log.New(io.Discard, "", 0)))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if down.Load() {
-			w.WriteHeader(http.StatusInsufficientStorage) // The library does not wait to retry this one.
-			return
+		if !pushed.Load() || !meddle(w, r, images) {
+			images.ServeHTTP(w, r)
 		}
-		images.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
 	local, _ := imageOf(t, tar.Header{Name: "file"})
@@ -39,7 +37,8 @@ func serveImage(t *testing.T) (_ Source, takeDown func()) {
 	ref, err := name.ParseReference(server.Listener.Addr().String() + "/shop@" + digest.String())
 	must(t, err)
 	must(t, remote.Write(ref, image))
-	return Source{Ref: ref.String()}, func() { down.Store(true) }
+	pushed.Store(true)
+	return Source{Ref: ref.String()}
 }
 
 // openCell returns stores that are each other's peers.
@@ -67,10 +66,16 @@ func openCell(t *testing.T, nodes int) (stores []*Store) {
 // Only a leaf of the tree has the image, as when the root has lost its disk.
 func TestWhileTheRegistryIsDownAnyNodeThatHasAnImageServesIt(t *testing.T) {
 	stores := openCell(t, 4)
-	source, takeDown := serveImage(t)
+	var down atomic.Bool
+	source := serveImage(t, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+		if down.Load() {
+			w.WriteHeader(http.StatusInsufficientStorage) // The library does not wait to retry this one.
+		}
+		return down.Load()
+	})
 	digest, _ := source.digest()
 	leaf := stores[slices.IndexFunc(stores, func(s *Store) bool {
-		return ancestors(s.cfg.Peers.Self, s.cfg.Peers.Addrs(), source.key(digest)) != nil
+		return ancestors(s.cfg.Peers.Self, s.cfg.Peers.Addrs(), Blob{source, digest, true}.key()) != nil
 	})]
 	peers := leaf.cfg.Peers.Addrs
 	leaf.cfg.Peers.Addrs = nil
@@ -78,7 +83,7 @@ func TestWhileTheRegistryIsDownAnyNodeThatHasAnImageServesIt(t *testing.T) {
 	must(t, err)
 	leaf.cfg.Peers.Addrs = peers
 
-	takeDown()
+	down.Store(true)
 	for _, s := range stores {
 		_, _, err := s.Fetch(t.Context(), source)
 		must(t, err)

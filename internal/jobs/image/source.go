@@ -50,14 +50,18 @@ func (s Source) layout() (folder, tag string, is bool) {
 	return folder, tag, is
 }
 
-// key names a blob in a node's cache. A digest is often public, so it must not be enough to get a job what another
-// has fetched. Images share layers if they have the same registry and login.
-func (s Source) key(digest v1.Hash) string {
-	origin, _, isLayout := s.layout()
-	if ref, err := name.ParseReference(s.Ref); err == nil && !isLayout {
-		origin = ref.Context().RegistryStr()
+// key names a blob or a tree in a node's cache. A digest is often public, so it must not be enough to get a job what another
+// has fetched. A registry grants access to a whole repository, and only a manifest leads to its other blobs. So only that
+// must be fetched with the job's own login, and a new password costs one small request.
+func (b Blob) key() string {
+	origin, _, isLayout := b.layout()
+	if ref, err := name.ParseReference(b.Ref); err == nil && !isLayout {
+		origin = ref.Context().Name()
 	}
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", origin, s.Login, digest)))
+	if b.Manifest {
+		origin = fmt.Sprintf("%q %q", origin, b.Login)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %s", origin, b.Digest)))
 }
 
 // Pin returns the reference with its digest. It asks the registry only about a tag.

@@ -44,6 +44,8 @@ type Store struct {
 	cfg  Config
 	http *http.Client
 
+	patience time.Duration // With a source that sends nothing.
+
 	mu      sync.Mutex
 	entries map[string]*entry
 	holds   map[string]int
@@ -59,7 +61,7 @@ type entry struct {
 
 // Open returns the cache in a folder, less what was left half done. It fetches until ctx ends.
 func Open(ctx context.Context, cfg Config) *Store {
-	s := &Store{ctx: ctx, cfg: cfg, http: cfg.Peers.client(), entries: map[string]*entry{}, holds: map[string]int{}}
+	s := &Store{ctx: ctx, cfg: cfg, http: cfg.Peers.client(), patience: stallPatience, entries: map[string]*entry{}, holds: map[string]int{}}
 	context.AfterFunc(ctx, s.http.CloseIdleConnections)
 	found, _ := os.ReadDir(cfg.Dir)
 	for _, f := range found {
@@ -102,7 +104,7 @@ func (s *Store) Hold(names ...string) (release func()) {
 
 // ensure returns once an entry exists. If nobody is making it, it has fill make it at another path.
 //
-// Repositories of one registry share entries. A failure to get one from another repository says nothing about this one.
+// Jobs with different logins share entries. A failure to get one with another login says nothing about this one.
 func (s *Store) ensure(ctx context.Context, name string, from Blob, fill func(part string) error) error {
 	for {
 		e := s.begin(name, from, fill)
