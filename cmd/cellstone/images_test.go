@@ -147,11 +147,16 @@ func (sh shell) runLikeOtherRuntimes(base v1.Image) {
 	sh.must(err)
 	image, err := mutate.AppendLayers(base, layers...)
 	sh.must(err)
-	image, err = mutate.Config(image, v1.Config{WorkingDir: "/srv/new", StopSignal: "SIGUSR1"})
+	image, err = mutate.Config(image, v1.Config{
+		WorkingDir: "/srv/new", StopSignal: "SIGUSR1", Entrypoint: []string{"/bin/sh", "-c", `echo "given $@."`, "sh"}, Cmd: []string{"its own"},
+	})
 	sh.must(err)
 	ref := sh.layoutOf(image)
 
 	sh.runsAndPrints("files", "image: '"+ref+"', command: 'echo written > file && echo $(cat /work/own file)'", "its own written")
+	sh.runsAndPrints("args", "image: '"+ref+"', args: [-l, 'a, b']", "given -l a, b.")
+	sh.ok("job", "run", "--name=flags", "--image="+ref, "--arg=-l", "--arg=a,b", "--wait")
+	sh.ok("job", "logs", "flags").says("given -l a,b.")
 	sh.runsAndPrints("user", "image: '"+ref+"', command: 'cat /etc/passwd'", "cellstone-task:x:")
 	const readsLimits = `memory: 256MiB, command: 'while IFS=: read a b group; do
   cat /sys/fs/cgroup$group/memory.max /sys/fs/cgroup/memory$group/memory.limit_in_bytes; done < /proc/self/cgroup; true'`

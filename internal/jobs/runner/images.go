@@ -61,7 +61,7 @@ func (r *run) fetchImage(ctx context.Context, spec job.Template) (err error) {
 
 // checkImage refuses an image that could not run as it says.
 func checkImage(i *image.Image, spec job.Template) error {
-	if len(spec.Command)+len(i.Config.Entrypoint)+len(i.Config.Cmd) == 0 {
+	if len(commandIn(i, spec)) == 0 {
 		return errors.New("it names no program, so the job needs a command")
 	}
 	if _, err := os.Lstat(i.Root + container.Home); err == nil {
@@ -71,14 +71,23 @@ func checkImage(i *image.Image, spec job.Template) error {
 	return err
 }
 
-// contain changes a plan to run in the image. A job's command replaces the image's entry point, and its arguments too.
-func (r *run) contain(plan *supervisor.Plan) {
+// commandIn returns what a job runs in its image.
+func commandIn(i *image.Image, spec job.Template) []string {
+	switch {
+	case len(spec.Command) > 0:
+		return spec.Command
+	case len(spec.Args) > 0:
+		return slices.Concat(i.Config.Entrypoint, spec.Args)
+	}
+	return slices.Concat(i.Config.Entrypoint, i.Config.Cmd)
+}
+
+// contain changes a plan to run in the image.
+func (r *run) contain(plan *supervisor.Plan, spec job.Template) {
 	config := r.image.Config
 	plan.Container = &container.Spec{Runtime: r.runtime, Root: r.image.Root, WorkingDir: config.WorkingDir}
 	plan.Container.StopSignal, _ = container.ParseSignal(config.StopSignal) // It has been checked.
-	if len(plan.Sandbox.Command) == 0 {
-		plan.Sandbox.Command = slices.Concat(config.Entrypoint, config.Cmd)
-	}
+	plan.Sandbox.Command = commandIn(r.image, spec)
 }
 
 // imageEnvironment is what a job's variables are added to.

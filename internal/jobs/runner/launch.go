@@ -162,7 +162,7 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 		OutputSize: int64(s.OutputSize),
 	}
 	if r.image != nil {
-		r.contain(&plan)
+		r.contain(&plan, order.Spec)
 	}
 	return plan
 }

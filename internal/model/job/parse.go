@@ -81,7 +81,7 @@ func (l lines) decode(node *yaml.Node, field string, into reflect.Value) error {
 	case t == reflect.TypeFor[Command]() && node.Kind == yaml.ScalarNode:
 		into.Set(reflect.ValueOf(Command{"/bin/sh", "-c", node.Value}))
 		return require(strings.TrimSpace(node.Value) != "", field, "it is empty")
-	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.String && node.Kind == yaml.ScalarNode:
+	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.String && node.Kind == yaml.ScalarNode && t != reflect.TypeFor[Args]():
 		return l.decodeItems(&yaml.Node{Kind: yaml.SequenceNode, Content: []*yaml.Node{node}}, field, into)
 	case t.Kind() == reflect.Slice:
 		return l.decodeItems(node, field, into)

@@ -82,6 +82,8 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		file + file[7:] + "  to: a/b":     "line 8: files[1].to: an earlier file",
 		"files:\n- source: /a":            "line 4: files[0].sha256:",
 		"files:\n- source: ftp://a/b":     "line 4: files[0].source:",
+		"args: [-l]":                      "line 3: args: they are for an image's entry point",
+		"args: -l /":                      "line 3: args: it takes a list",
 		"files: a":                        "line 3: files: it takes a list",
 		"count: 1.5":                      "line 3: count: \"1.5\" is not a whole number",
 		`count: "0"`:                      "line 3: count: a batch job",

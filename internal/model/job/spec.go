@@ -58,6 +58,7 @@ type Template struct {
 	ImageLogin string `json:"image_login,omitempty"` // The name of a secret.
 
 	Command Command           `json:"command"`
+	Args    Args              `json:"args,omitempty"` // For the image's entry point, in place of its own.
 	Env     map[string]string `json:"env,omitempty"`
 	Files   []File            `json:"files,omitempty"`
 	Secrets []Secret          `json:"secrets,omitempty"`

@@ -118,5 +118,8 @@ func (m *Mode) UnmarshalText(text []byte) error {
 // line of shell.
 type Command []string
 
+// Args are a program's arguments. They are always a list, since one string could be meant as several.
+type Args []string
+
 // A List of one item needs no brackets in YAML.
 type List[T ~string] []T

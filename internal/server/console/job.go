@@ -98,7 +98,7 @@ func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAcces
 	}
 	status.RestrictTo(viewers)
 	sources := fleet.NodesNamed(sourcesOf(status, s.task))
-	view := jobView{jobRow: jobRow{status.JobSummary, reasonOf(status)}, Command: status.Spec.Command, Unasked: max(len(sources)-maxSources, 0)}
+	view := jobView{jobRow: jobRow{status.JobSummary, reasonOf(status)}, Command: slices.Concat[[]string](status.Spec.Command, status.Spec.Args), Unasked: max(len(sources)-maxSources, 0)}
 	view.Restricted = status.Restricted
 	view.Tasks = slices.SortedStableFunc(slices.Values(status.Tasks), func(a, b adminapi.TaskStatus) int { return interest(b) - interest(a) })
 	view.Tasks = view.Tasks[:min(len(view.Tasks), maxTasks)]

@@ -88,6 +88,7 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.StringVar(&spec.Name, "name", "", "the job's name")
 	flags.StringVar(&spec.Image, "image", "", "run in this image: a registry's `reference`, or oci:FOLDER for an OCI layout on the nodes")
 	flags.StringVar(&spec.ImageLogin, "image-login", "", "the `secret` that holds USER:PASSWORD for the registry")
+	flags.StringArrayVar((*[]string)(&spec.Args), "arg", nil, "pass this `argument` to the image's entry point, in place of its own; repeat the flag for more")
 	flags.StringVar(&spec.Pool, "pool", spec.Pool, "the pool that runs it: batch or checkout")
 	flags.IntVar(&spec.Count, "count", spec.Count, "how many tasks")
 	flags.Var(&spec.CPU, "cpu", "set this aside for each task, and hold it to that")
