@@ -85,7 +85,7 @@ func (h *handler) ServeDNS(w dns.ResponseWriter, query *dns.Msg) {
 // answer fills in a reply's records, and returns its code.
 func (h *handler) answer(ctx context.Context, q dns.Question, reply *dns.Msg) (rcode int) {
 	name := strings.ToLower(q.Name)
-	if q.Qclass != dns.ClassINET || !dns.IsSubDomain(zone, name) {
+	if q.Qclass != dns.ClassINET || !dns.IsSubDomain(zone, name) || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR {
 		return dns.RcodeRefused
 	}
 	switch name {
@@ -122,7 +122,7 @@ func (h *handler) answer(ctx context.Context, q dns.Question, reply *dns.Msg) (r
 		return dns.RcodeServerFailure
 	}
 	switch tasks := h.nearestFirst(found); q.Qtype {
-	case dns.TypeSRV:
+	case dns.TypeSRV, dns.TypeANY: // RFC 8482 lets one type answer for all, but not none.
 		reply.Answer, reply.Extra = services(q, tasks)
 	case dns.TypeA, dns.TypeAAAA:
 		reply.Answer = addresses(q, resolve(ctx, tasks))
@@ -138,7 +138,7 @@ func (h *handler) soa() dns.RR {
 // apex returns the zone's own records, which a resolver asks for if the zone is delegated to this node.
 func (h *handler) apex(q dns.Question) (answers, extra []dns.RR) {
 	switch server, glue := nameOf(h.cfg.Host); q.Qtype {
-	case dns.TypeSOA:
+	case dns.TypeSOA, dns.TypeANY:
 		return []dns.RR{h.soa()}, nil
 	case dns.TypeNS:
 		return []dns.RR{&dns.NS{Hdr: header(zone, dns.TypeNS), Ns: server}}, glue
@@ -204,7 +204,7 @@ func resolve(ctx context.Context, tasks []task) (ips []netip.Addr) {
 // addresses returns a record for each address of the kind that is asked for.
 func addresses(q dns.Question, ips []netip.Addr) (records []dns.RR) {
 	for _, ip := range ips {
-		if record := address(q.Name, ip); record.Header().Rrtype == q.Qtype {
+		if record := address(q.Name, ip); record.Header().Rrtype == q.Qtype || q.Qtype == dns.TypeANY {
 			records = append(records, record)
 		}
 	}
