@@ -66,6 +66,7 @@ func readCSV(r io.Reader, yield func(Row) bool) error {
 			return err
 		case isBlank(record):
 		case columns == nil && record[0].text == "sep=": // Some programs name their separator above the header.
+		case columns == nil && strings.HasPrefix(record[0].text, "#TYPE "): // PowerShell names the rows' class there.
 		case columns == nil:
 			columns, err = parseHeader(record, records.separator)
 		default:
@@ -82,6 +83,9 @@ func readCSV(r io.Reader, yield func(Row) bool) error {
 func isBlank(record []field) bool {
 	return !slices.ContainsFunc(record, func(f field) bool { return f.text != "" && (f.quoted || strings.TrimSpace(f.text) != "") })
 }
+
+// isRowNumber reports whether a field may be what pandas and R write in a first column with no name.
+func isRowNumber(field string) bool { return strings.Trim(field, "0123456789") == "" }
 
 func isBinary(field string) bool { return !utf8.ValidString(field) || strings.Contains(field, "\x00") }
 
@@ -122,7 +126,7 @@ func (h *header) parseRow(record []field) (_ Row, err error) {
 	for i, f := range record {
 		if i < len(h.columns) && h.columns[i] >= 0 {
 			fields[h.columns[i]], err = h.textOf(f, i)
-		} else if f.text != "" {
+		} else if f.text != "" && !(i == 0 && isRowNumber(f.text)) {
 			err = fmt.Errorf("field %d is in no column; put quotes around a value that holds the separator", i+1)
 		}
 		if err != nil {

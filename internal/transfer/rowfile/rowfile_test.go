@@ -101,6 +101,9 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 			"value, key\n1,   a\n" + quoted + ", b\n",
 			"key  | value\na    | 1\nb    | " + quoted,
 			"\"key\";\"value\"\na;1\nb;" + quoted,
+			",key,value\n0,a,1\n1,b," + quoted,
+			"\"\",\"key\",\"value\"\n\"1\",\"a\",1\n\"2\",\"b\"," + quoted,
+			"#TYPE System.Management.Automation.PSCustomObject\r\n\"key\",\"value\"\r\n\"a\",\"1\"\r\n\"b\"," + quoted,
 			"sep=;\nkey;value\na;1\nb;" + quoted,
 			"value,key,,\n1,a,,\n,,,\n\n" + quoted + ",b,,\n,,,\n",
 			"key,value,expires\na,1\nb," + quoted + ",",
@@ -159,6 +162,7 @@ func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 		rowfile.CSV: {
 			"a,1\n":                       "line 1: the first line must name",
 			"key,value,price\n":           `"price" is none of them`,
+			",key,value\na,1,2\n":         "line 2: field 1 is in no column",
 			"key,value,KEY\n":             "two columns are called key",
 			"key,value\ra,1\r":            "bare carriage return",
 			"PK\x03\x04\x14\x00":          "line 1: it is not UTF-8",
