@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/cmd/cellstone/internal/outfile"
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/check/jobhistory"
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -83,9 +84,11 @@ failover. A repeat's figures are therefore checked only with --sole-operator.`,
 }
 
 func (a *app) record(ctx context.Context, r recording) error {
-	if err := checkWritable(r.out); err != nil {
-		return err
+	out, err := outfile.Create(r.out, 0o644)
+	if err != nil {
+		return badUsage("%v", err)
 	}
+	defer out.Close()
 	cfg, err := a.pollFor(ctx, &r)
 	if err != nil {
 		return err
@@ -119,7 +122,10 @@ func (a *app) record(ctx context.Context, r recording) error {
 	}
 	defer closeExtra()
 	record := a.takeRecord(ctx, r)
-	if err := record.Save(r.out); err != nil {
+	if err := record.Encode(out); err != nil {
+		return err
+	}
+	if err := out.Commit(); err != nil {
 		return err
 	}
 	return a.judge(record)

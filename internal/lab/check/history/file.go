@@ -27,12 +27,17 @@ type line struct {
 	ClockShift *ClockShift `json:"clock_shift,omitempty"`
 }
 
-// Save writes the record as lines of JSON, which suit grep and jq.
+// Save writes the record to a new file.
 func (r *Record) Save(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
+	return errors.Join(r.Encode(file), file.Close())
+}
+
+// Encode writes the record as lines of JSON, which suit grep and jq.
+func (r *Record) Encode(file io.Writer) error {
 	// A buffered writer keeps its first error for Flush, and these types always encode.
 	w := bufio.NewWriter(file)
 	encoder := json.NewEncoder(w)
@@ -58,7 +63,7 @@ func (r *Record) Save(path string) error {
 	for i := range r.Backups {
 		_ = encoder.Encode(line{Backup: &r.Backups[i]})
 	}
-	return errors.Join(w.Flush(), file.Close())
+	return w.Flush()
 }
 
 // Load reads what Save wrote.
