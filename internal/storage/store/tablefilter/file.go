@@ -114,7 +114,10 @@ func (f *file) read(b []byte, offset uint64, isSound func() bool) error {
 // load brings a filter into memory.
 func (f *file) load(at *place) {
 	b := make([]byte, at.Length+block.TrailerLen)
-	isSound := func() bool { return block.ValidateChecksum(block.ChecksumTypeCRC32c, b, at.Handle) == nil }
+	isSound := func() bool { // Pebble compresses no filter. If it ever did, its bits would hide keys that are there.
+		return block.ValidateChecksum(block.ChecksumTypeCRC32c, b, at.Handle) == nil &&
+			block.CompressionIndicator(b[at.Length]) == block.NoCompressionIndicator
+	}
 	if f.check(f.read(b, at.Offset, isSound)) {
 		f.resident.Store(new(Bloom(b[:at.Length])))
 	}
