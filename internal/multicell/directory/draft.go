@@ -61,26 +61,19 @@ func newDraft(l ledger, v *view, pace Pace, random *rand.Rand) *draft {
 // put revises a span's record, and logs why.
 func (d *draft) put(s fleet.Span, what string) { d.tell(what, d.revise(s)) }
 
-// revise gives a span a new record, which it returns.
+// revise gives a span a new record, which it returns. It fills in what follows from the rest of the record.
 func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
-	s = s.WithDoubtsOf(d.Map.Spans[i])
-	if s.Epoch != d.Map.Spans[i].Epoch && s.Handover == 0 {
-		s.LossEpoch = s.Epoch // Only a move hands over every write.
-		if old := d.Map.Spans[i]; s.Home == old.Home && (d.wentBack(old) || d.lostPromotion(old) || d.belowMark(old)) {
-			s = withDoubtedCuts(s)
-		}
+	old := d.Map.Spans[i]
+	if err := s.CheckFollows(old); err != nil {
+		panic(err)
 	}
+	s = s.WithDoubtsOf(old)
 	s.Holders = d.Map.HoldersOf(s)
-	if old := d.Map.Spans[i]; old.Standby != nil || old.Epoch != s.Epoch {
+	if old.Standby != nil || old.Epoch != s.Epoch {
 		s.AwaitsStandby = d.tableOf(s).LagLimit > 0 // Only waiveLagLimits lifts it, until the next standby or epoch.
 	}
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
-	if s.Standby != nil {
-		s = withoutFallback(s)
-		s.Unshared = 0
-	}
-	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen
 	s.Revision = d.nextRevision(s)
 	d.Map.Spans[i] = s
 	d.touched[s.ID] = true

@@ -67,14 +67,6 @@ func (d *draft) stopsWithoutStandby(s fleet.Span, t terms) bool {
 	return stopped || s.NeedsDirectory() && len(d.Map.Members()) <= 2
 }
 
-// fallBack returns a span whose fallback has taken the place of its home. The old home may have kept no backlog, so it is
-// a stray, and its salvage reads its rows.
-func fallBack(s fleet.Span, id fleet.FailoverID) fleet.Span {
-	retired := fleet.RetiredCopy{Copy: s.Home, Epoch: s.Epoch, NewHome: fleet.Follower{Copy: s.NextHome()}, Failover: id, Stray: true}
-	s.Home, s.RetiredCopies = retired.NewHome.Copy, append(besidesFallback(s), retired)
-	return s
-}
-
 // describeFallbacks returns a stream of unknown loss for each cell that has the fallback of any of some spans. Jobs have
 // one of their own, with no spans.
 func describeFallbacks(spans []fleet.Span) (streams []adminapi.StreamStatus) {

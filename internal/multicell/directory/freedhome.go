@@ -67,9 +67,6 @@ func (d *draft) laterHome(s fleet.Span) int {
 	return i
 }
 
-// reinstating reports whether a span is between the two records. Any other frozen span has a follower.
-func reinstating(s fleet.Span) bool { return s.Phase == fleet.Frozen && len(s.Followers()) == 0 }
-
 // beginReinstatement drops the followers too. They follow the freed copy, so the later home has gone on from them.
 // The standby is kept, because it is the only other copy.
 func (d *draft) beginReinstatement(s fleet.Span) {
@@ -92,14 +89,9 @@ func (d *draft) finishReinstatement(s fleet.Span) {
 		return
 	}
 	later := s.RetiredCopies[i]
-	d.Notes[s.ID] = note{Origin: d.originAfter(s, later.Cell), Began: d.reading()}
 	s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
-	s.Epoch = later.Epoch + 1
-	s.Began = d.wall
-	s.Phase = fleet.Serving
-	s.Handover = 0
-	s.Home = later.Copy
-	d.put(s, "given back to its later home")
+	s.Epoch = later.Epoch
+	d.put(d.beginEpoch(s, byReinstatement, later.Copy), "given back to its later home")
 }
 
 // freedHomes returns a problem for each cell that has freed the copy of a span whose home it is.

@@ -191,14 +191,11 @@ func (d *draft) finishMove(s fleet.Span) {
 }
 
 func (d *draft) handOver(s fleet.Span, newHome fleet.Copy) {
-	next := s
-	next.Epoch, next.Phase, next.Home, next.Standby, next.Incoming = s.Epoch+1, fleet.Serving, newHome, nil, nil
-	next.Handover = s.Revision
+	next := d.beginEpoch(s, byMove, newHome)
 	if !d.tableOf(s).NoStandby {
 		kept := d.bestLeftover(s, newHome)
-		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, newHome.Cell, kept.Cell)}
+		next = withStandby(next, &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, newHome.Cell, kept.Cell)})
 	}
-	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, newHome.Cell), Began: d.reading()}, d.wall
 	d.put(next, "moved")
 }
 

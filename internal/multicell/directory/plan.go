@@ -79,7 +79,7 @@ func (d *draft) idle(s fleet.Span) bool {
 }
 
 func (d *draft) busy(s fleet.Span) bool {
-	return s.Phase != fleet.Serving || s.AwaitsWitness() || s.Incoming != nil || d.Notes[s.ID].To != "" || awaitsCut(s)
+	return s.State() != fleet.Steady || s.Incoming != nil || d.Notes[s.ID].To != ""
 }
 
 // laggard returns a cell that has yet to enact a span's record, or "". A standby
@@ -101,21 +101,29 @@ func (d *draft) rested(s fleet.Span) bool {
 
 // advance takes what a span has begun one step further.
 func (d *draft) advance(s fleet.Span) {
-	switch {
-	case s.Phase == fleet.Fenced: // For a failover that a restored directory knows nothing of.
+	switch s.State() {
+	case fleet.FailingOver: // For a failover that a restored directory knows nothing of.
 		d.resume(s, "failover called off")
-	case s.AwaitsWitness():
+	case fleet.Adopting:
 		if !d.needsWitness(d.Notes[s.ID].OthersStopped) {
 			d.openAdopted(s)
 		}
-	case s.HomeBehind:
+	case fleet.Rescuing:
 		d.finishRescue(s)
-	case reinstating(s):
+	case fleet.Reinstating:
 		d.finishReinstatement(s)
-	case s.Phase == fleet.Frozen:
+	case fleet.Moving:
 		d.finishMove(s)
-	case awaitsCut(s):
+	case fleet.Promoted:
 		d.recordCuts(s)
+	case fleet.Steady:
+		d.advanceSteady(s)
+	}
+}
+
+// advanceSteady first reopens a closed home, and otherwise goes on with a backfill or a move.
+func (d *draft) advanceSteady(s fleet.Span) {
+	switch {
 	case d.hasFalseCut(s):
 		d.put(withoutCut(s), "has lost writes that its old home had copied to it")
 	case d.laterHome(s) >= 0:
@@ -138,11 +146,9 @@ func (d *draft) advance(s fleet.Span) {
 }
 
 func (d *draft) resume(s fleet.Span, what string) {
-	s.Phase = fleet.Serving
+	s.Phase, s.HomeBehind = fleet.Serving, false
 	d.put(s, what)
 }
-
-func awaitsCut(s fleet.Span) bool { return s.AwaitsCut() }
 
 // withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far. A copy that was
 // set aside after a restore is doubted too, because its later disks may be put back.

@@ -101,14 +101,10 @@ func (d *draft) finishRescue(s fleet.Span) {
 		d.amend(s, func(n *note) { n.HomeChange = d.lastChange(s, s.Home) })
 		d.resume(s, "move called off, because its standby has gone further back")
 	case ready:
-		d.Notes[s.ID] = note{Origin: d.originAfter(s, home.Cell), Began: d.reading(), Rescue: d.Notes[s.ID].Rescue}
-		s.Epoch++
-		s.Began = d.wall
-		s.Phase = fleet.Serving
-		s.Handover = s.Revision
-		s.Home = home
+		ordered := d.Notes[s.ID].Rescue
+		s = d.beginEpoch(s, byRescue, home)
+		d.amend(s, func(n *note) { n.Rescue = ordered })
 		s.RetiredCopies = slices.DeleteFunc(withoutFallback(s).RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == home })
-		s.Standby = nil
 		d.put(s, "moved to the copy that has its jobs")
 	case d.age(s) >= d.pace.Silence:
 		d.amend(s, func(n *note) { n.Setbacks, n.Rescue = n.Setbacks+1, rescue{} })

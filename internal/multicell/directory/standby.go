@@ -225,10 +225,11 @@ func (d *draft) upgrade(s fleet.Span) {
 	}
 	for _, member := range group {
 		member = d.keepReplaced(member)
-		member.Standby, member.Incoming = due(member.Incoming, false), nil
-		member.Standby.Candidacy = ""
-		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
-			member.Standby = nil
+		standby := due(member.Incoming, false)
+		standby.Candidacy = ""
+		member.Standby, member.Incoming = nil, nil
+		if !d.tableOf(member).NoStandby { // Otherwise it was for a move that a restored directory knows nothing of.
+			member = withStandby(member, standby)
 		}
 		d.amend(member, func(n *note) { n.Condemned, n.Shunned, n.Setbacks = false, "", 0 })
 		d.put(member, "backfilled")
