@@ -74,6 +74,10 @@ type Manager struct {
 	streams  map[fleet.StreamID]streamNews
 	clocks   clockReadings // For the streams to mark.
 	news     uint64        // Counts what the directory should hear of at once.
+
+	// See logs.go.
+	logs      map[fleet.SpanID][]fleet.LogReport
+	strayLogs []heldLog
 }
 
 // Open claims the cell's record.
@@ -130,6 +134,7 @@ func (e *Manager) Run(t *actor.Task) error {
 	}
 	t.Go(e.keepHolding)
 	t.Go(e.keepSweeping)
+	t.Go(e.keepFreeingLogs)
 	t.Go(e.keepReviewingUnplaced)
 	t.Go(e.keepStoringMarks)
 	for !e.record.Lost() {
@@ -162,7 +167,7 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 	})
 	return e.store(t, state{
 		Map: *merged, Strays: strays, LoneHomes: loneHomes, Unplaced: e.unplacedBy(merged),
-		Ended: e.endedBy(merged), Freed: e.stillHeldEmpty(),
+		Ended: e.endedBy(merged), Logs: e.logsAfter(merged), Freed: e.stillHeldEmpty(),
 	})
 }
 

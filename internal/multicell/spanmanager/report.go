@@ -61,6 +61,7 @@ func (e *Manager) report(t *actor.Task, renewRequest fleet.RenewRequest) fleet.R
 		e.reportFreed(s, &progress)
 		report.Spans = append(report.Spans, progress)
 	}
+	report.Spans = e.reportLogs(report.Spans)
 	for _, id := range stream.Into(e.fleet, e.config.Name) {
 		if news, ok := e.streams[id]; ok {
 			if news.Lag != kv.LagUnknown {
@@ -81,8 +82,9 @@ func (e *Manager) keepWatchingStreams(t *actor.Task) {
 	}
 }
 
-// watchStreams asks each receiver for its report, as of the present map.
+// watchStreams asks each receiver and each keeper for its report, as of the present map.
 func (e *Manager) watchStreams(t *actor.Task) {
+	watchingLogs := t.Go(e.watchLogs)
 	latest := map[fleet.StreamID]streamNews{}
 	actor.Each(t, stream.Into(e.fleet, e.config.Name), func(t *actor.Task, id fleet.StreamID) {
 		news := streamNews{askedAt: t.Now()}
@@ -97,6 +99,7 @@ func (e *Manager) watchStreams(t *actor.Task) {
 		}
 	})
 	e.streams = latest
+	t.Until(actor.Forever, watchingLogs.Ended)
 }
 
 func (e *Manager) tell(t *actor.Task, m *fleet.Map) (fleet.Report, error) {

@@ -145,7 +145,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 
 // readRetired reads a page from the first range of a retired part. It reports whether that may list writes that were kept.
 func (e *Manager) readRetired(t *actor.Task, w retiredPart, place []byte) (answer eval.Salvaged, uncertain bool, _ error) {
-	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: place, NewHome: w.NewHome.Table}
+	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: place, NewHome: w.NewHome.Table, StreamedTo: w.StreamedTo}
 	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.Doubted || w.newHomeMayLackEarlierEpochs()
 	req.Marks = marksWithin(e.marks.all, w.bounds)
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)

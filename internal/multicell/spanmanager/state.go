@@ -23,6 +23,8 @@ type state struct {
 
 	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
 
+	Logs []heldLog `json:"logs,omitempty"` // Those that the map no longer names, and that are not yet freed. See logs.go.
+
 	Freed []keyspace.Bounds `json:"freed,omitempty"` // Only folder format 6 added to these. See stillHeldEmpty.
 }
 

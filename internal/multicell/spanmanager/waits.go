@@ -41,6 +41,9 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 		}
 		wait, closed := waitOfHome(e.fleet, s, d.closure, lostWrites)
 		if !closed {
+			wait, closed = waitForLog(s, d)
+		}
+		if !closed {
 			continue
 		}
 		i := slices.IndexFunc(waits, func(w fleet.Wait) bool { return w.Message == wait.Message })
@@ -157,6 +160,27 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 		"ranges of %s have restarted or are new, and wait for their standby in %s to confirm that they lack nothing; "+
 			"if %[2]s is lost, run %s, or if it will return and these disks were not restored, `cellstone cell adopt %[1]s --not-restored`",
 		home, follower, commandsToDoWithout(m, follower))}, true
+}
+
+// waitForLog is waitOfHome for a home that a fleet.Keeper keeps closed.
+func waitForLog(s fleet.Span, d *duty) (_ fleet.Wait, closed bool) {
+	for _, k := range s.Logs() {
+		switch {
+		case k.Table == d.report.AwaitsTail:
+			return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+				"%s is taking over, and waits for the last writes from their keeper in %s; bring %[2]s back if it is down, "+
+					"or run `cellstone cell adopt %[1]s` to go on without those writes", s.Home.Cell, k.Cell)}, true
+		case k.Table == d.closure.Follower && d.closure.Behind:
+			return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+				"%s has gone back to older data, and its keeper in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+
+					"to go on with those, or `cellstone cell adopt %[1]s` to go on from the older copy", s.Home.Cell, k.Cell)}, true
+		case k.Table == d.closure.Follower:
+			return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+				"ranges of %s have restarted or are new, and wait for their keeper in %s to confirm that they lack nothing; "+
+					"if %[2]s is down and these disks were not restored, run `cellstone cell adopt %[1]s --not-restored`", s.Home.Cell, k.Cell)}, true
+		}
+	}
+	return fleet.Wait{}, false
 }
 
 // waitForKeeper is for a home that has gone back, and whose jobs may be in a retired copy.

@@ -31,7 +31,7 @@ const (
 
 // Methods returns what the ReceiverSet's receivers serve.
 func (d *ReceiverSet) Methods() actor.Methods {
-	return actor.Methods{
+	return d.keepers.addMethods(actor.Methods{
 		backfill.Method: d.backfiller.Serve(),
 		methodWork:      actor.Typed(d.serveWorker),
 		methodWatch:     actor.Typed(d.serveWatch),
@@ -47,7 +47,7 @@ func (d *ReceiverSet) Methods() actor.Methods {
 		methodShipped: withMap(d, d.shipped),
 
 		methodCheckHistory: withMap(d, d.checkHistory),
-	}
+	})
 }
 
 // withMap makes a method that first waits until the node has the caller's map, or a later one.

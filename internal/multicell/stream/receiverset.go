@@ -41,17 +41,19 @@ type Config struct {
 	Leads func(keyspace.Position) bool
 }
 
-// Thresholds take the place of defaultWatchFrom and defaultPartitionRanges, so that a small simulation can have watches
-// and partitions.
-type Thresholds struct{ WatchFrom, PartitionRanges int }
+// Thresholds take the place of defaultWatchFrom, defaultPartitionRanges and defaultLogSize, so that a small simulation can
+// have watches, partitions and full keepers.
+type Thresholds struct{ WatchFrom, PartitionRanges, LogSize int }
 
-// A ReceiverSet runs the receivers that belong on one node.
+// A ReceiverSet runs the receivers and the keepers that belong on one node.
 type ReceiverSet struct {
 	config Config
 	task   *actor.Task
 	serial uint64
 	fleet  *fleet.Map
 	posts  map[fleet.StreamID]*post
+
+	keepers keeperSet
 
 	watchers   map[uint64]*watcher // Of the streams that come from this cell.
 	nodeCount  int                 // See nodes.
@@ -75,13 +77,16 @@ func NewReceiverSet(t *actor.Task, config Config) *ReceiverSet {
 	config.Memory = cmp.Or(config.Memory, defaultMemory)
 	config.WatchFrom = cmp.Or(config.WatchFrom, defaultWatchFrom)
 	config.PartitionRanges = cmp.Or(config.PartitionRanges, defaultPartitionRanges)
+	config.LogSize = cmp.Or(config.LogSize, defaultLogSize)
 	m := cmp.Or(config.SavedMap, new(fleet.Map))
-	return &ReceiverSet{
+	d := &ReceiverSet{
 		config: config, task: t, fleet: m, posts: map[fleet.StreamID]*post{}, lacksSpace: map[fleet.StreamID]bool{},
 		watchers:   map[uint64]*watcher{},
 		workers:    map[uint64]*worker{},
 		backfiller: backfill.NewWorker(t, config.Cell, config.Memory/backfillMemoryDivisor, config.Rand),
 	}
+	d.keepers = keeperSet{set: d, posts: map[keyspace.TableID]*keeperPost{}}
+	return d
 }
 
 // Follow gives the ReceiverSet a map that the cell's span manager has stored.
@@ -104,6 +109,7 @@ func (d *ReceiverSet) Review() {
 	for _, id := range incoming {
 		d.post(id)
 	}
+	d.keepers.review()
 }
 
 // Into returns the streams that end in a cell, in order.

@@ -25,7 +25,7 @@ import (
 type run uint64
 
 // awaitWarmth returns the present run. The record is lost when that ends, so a receiver knows only one.
-func awaitWarmth(t *actor.Task, record *actor.Record[head]) (run, error) {
+func awaitWarmth[Head any](t *actor.Task, record *actor.Record[Head]) (run, error) {
 	for {
 		if cold, reopenings := record.Warmth(); !cold {
 			record.RequireWarmth()

@@ -43,7 +43,7 @@ func (t *leaderState) awaitedEntry(req *Request) kv.Timestamp {
 	// The callers that gave up leave their writes behind.
 	if now := t.replica.now(); len(a.clocks) >= maxHeld && now-a.sweptAt >= giveUp {
 		a.sweptAt = now
-		maps.DeleteFunc(a.clocks, func(_ writeID, clock kv.Timestamp) bool { return t.eval.Copied(clock) })
+		maps.DeleteFunc(a.clocks, func(_ writeID, clock kv.Timestamp) bool { return t.eval.Confirmed(clock, false) })
 	}
 	if a.clocks == nil {
 		a.clocks = map[writeID]kv.Timestamp{}

@@ -71,12 +71,15 @@ func (r *Receivers) Serve(cmd kv.Command, reply func(kv.Result)) {
 	})
 }
 
-// WakeStreams tells the followers of a range to start pulling. If the word is
+// WakeStreams tells the followers and the keeper of a range to start pulling. If the word is
 // lost, they find out at their next look.
 func (r *Receivers) WakeStreams(bounds keyspace.Bounds) {
 	span, _ := r.fleet.SpanOf(fleet.Copy{Cell: r.config.Cell, Table: bounds.Table}, bounds.First)
 	for _, f := range span.Followers() {
 		r.root.Go(func(t *actor.Task) { stream.Wake(t, f) })
+	}
+	if span.Keeper != nil {
+		r.root.Go(func(t *actor.Task) { stream.WakeKeeper(t, *span.Keeper) })
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 // change of leader, a move and a split, and it is what a failover salvages.
 type Backlog struct {
 	Followers [2]Follower // The standby and the incoming copy.
+	Keepers   Keepers
 
 	Start kv.Timestamp // When the epoch began here.
 	Floor kv.Timestamp // The entries up to this are gone.
@@ -81,9 +82,9 @@ func (o *Backlog) follower(copy keyspace.TableID) *Follower {
 	return nil
 }
 
-// follow sets the followers. A new one needs only what comes after now: it is
+// follow sets the followers and the keepers. A new follower needs only what comes after now: it is
 // either equal to the home, or will be backfilled. It reports whether entries were dropped.
-func (o *Backlog) follow(copies [2]keyspace.TableID, now kv.Timestamp) bool {
+func (o *Backlog) follow(copies, logs [2]keyspace.TableID, now kv.Timestamp) bool {
 	var next [2]Follower
 	for i, copy := range copies {
 		if known := o.follower(copy); known != nil {
@@ -92,11 +93,12 @@ func (o *Backlog) follow(copies [2]keyspace.TableID, now kv.Timestamp) bool {
 			next[i] = Follower{Copy: copy, Copied: now - 1}
 		}
 	}
-	if !o.followed() && next != [2]Follower{} {
+	if !o.logged() && (next != [2]Follower{} || logs[0] != 0) {
 		o.Floor = max(o.Floor, now-1) // What it wrote with no follower is in no entry.
 	}
 	o.Followers = next
-	return !o.followed() && o.trim(now)
+	o.keep(logs[0], logs[1])
+	return !o.logged() && o.trim(now)
 }
 
 // slowest returns the follower that holds the floor down, or nil.
@@ -109,13 +111,18 @@ func (o *Backlog) slowest() (slowest *Follower) {
 	return slowest
 }
 
-// trim raises the floor as far as the followers allow, and reports whether
+// spareForFollowers returns the clock up to which no follower needs the entries.
+func (o *Backlog) spareForFollowers() kv.Timestamp {
+	if f := o.slowest(); f != nil {
+		return min(o.Last, f.Copied)
+	}
+	return o.Last
+}
+
+// trim raises the floor as far as the followers and the keeper allow, and reports whether
 // that dropped any entry.
 func (o *Backlog) trim(now kv.Timestamp) bool {
-	floor := min(o.Last, now)
-	if f := o.slowest(); f != nil {
-		floor = min(floor, f.Copied)
-	}
+	floor := min(o.spareForFollowers(), o.keeperNeeds(), now)
 	if floor <= o.Floor {
 		return false
 	}
@@ -126,9 +133,11 @@ func (o *Backlog) trim(now kv.Timestamp) bool {
 }
 
 // dropSlowest gives up the slowest follower, and with it the entries that only it needed. It reports whether the
-// floor rose.
+// floor rose. A keeper that is slower still is not given up, but goes on after a gap.
 func (o *Backlog) dropSlowest(now kv.Timestamp) (trimmed bool) {
-	if f := o.slowest(); f != nil {
+	if spare := o.spareForFollowers(); o.keeperNeeds() < spare {
+		o.Keepers.Gap = spare
+	} else if f := o.slowest(); f != nil {
 		f.Lost = true
 	}
 	trimmed = o.trim(now)
@@ -144,6 +153,9 @@ func (o *Backlog) add(meta *Meta, size int, limit uint64) (trimmed bool) {
 	}
 	if incoming := &o.Followers[1]; o.Followers[0].Copied >= o.Last && (!incoming.Counted || incoming.Copied >= o.Last) {
 		o.Since = meta.Time
+	}
+	if o.kept() && o.keeperNeeds() >= o.Last {
+		o.Keepers.Fresh = meta.Time
 	}
 	o.Last, o.Written = meta.Clock, o.Written+uint64(size)
 	return trimmed
@@ -184,25 +196,35 @@ func (e *Evaluator) enforceBacklogShare() {
 // Shipped returns the clock of the last sealed entry that followers need.
 func (e *Evaluator) Shipped() kv.Timestamp { return e.batch.Meta.Span.Backlog.Last }
 
-// Copied reports whether the entries up to a clock would survive the loss of
-// the cell. An incoming copy counts too if it may become the standby
-// without this range's knowing; see successor.go.
+// Copied reports whether every copy that a failover could promote has the entries up to a clock.
 func (e *Evaluator) Copied(clock kv.Timestamp) bool {
-	o := &e.batch.Meta.Span.Backlog
-	standby, incoming := &o.Followers[0], &o.Followers[1]
-	exempt := incoming.Copy == 0 || e.batch.Meta.Span.Role.HasCandidate || incoming.unanswered()
-	return o.protected() && standby.Copied >= clock && (exempt || incoming.Copied >= clock)
+	span := &e.batch.Meta.Span
+	return span.Backlog.protected() && span.standbyHas() >= clock
+}
+
+// Confirmed is Span.Confirmed.
+func (e *Evaluator) Confirmed(clock kv.Timestamp, exact bool) bool {
+	return e.batch.Meta.Span.Confirmed(clock, exact)
 }
 
 // backlogAge bounds the age of this range's oldest write that a failover could drop.
 func (e *Evaluator) backlogAge() (age time.Duration) {
-	o := &e.batch.Meta.Span.Backlog
+	span := &e.batch.Meta.Span
+	o := &span.Backlog
 	for _, f := range o.promotable() {
 		if f.Copied < o.Last {
 			age = max(age, e.elapsedSince(max(o.Since, f.Confirmed)))
 		}
 	}
-	return age
+	switch {
+	case !span.keeperBoundsLoss():
+		return age
+	case o.Keepers.Current.Copied >= o.Last:
+		return 0
+	case !o.protected():
+		return e.elapsedSince(o.Keepers.Fresh)
+	}
+	return min(age, e.elapsedSince(o.Keepers.Fresh))
 }
 
 // maxBrake is the delay that writers meet just before the table's lag limit.

@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,6 +22,9 @@ type Salvage struct {
 	Place           []byte // From the last page.
 
 	NewHome keyspace.TableID `json:"NewHome,omitempty"` // The follower that reported the cut, if a failover promoted one.
+
+	// StreamedTo is how far that follower had come by itself, if a keeper's log took it on to the cut. It is at least 1 then.
+	StreamedTo kv.Timestamp `json:"StreamedTo,omitempty"`
 
 	Marks []fleet.Mark `json:"Marks,omitempty"` // Of the range as a home.
 }
@@ -64,7 +68,8 @@ func backlogPlace(after kv.Timestamp, listed int) []byte {
 func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	span := &e.batch.Meta.Span
 	cut, floor := max(s.Cut, span.Backlog.Start), span.Backlog.Floor
-	unsent, wentBack := span.Backlog.unsentWithin(s.NewHome, cut)
+	streamed := cmp.Or(s.StreamedTo, s.Cut)
+	unsent, wentBack := span.Backlog.unsentWithin(s.NewHome, max(streamed, span.Backlog.Start))
 	if wentBack {
 		cut = unsent - 1
 	}
@@ -88,7 +93,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut}
 	answer.Uncertain = wentBack || misdirected
 	if f := span.Backlog.follower(s.NewHome); s.NewHome != 0 && f != nil {
-		answer.WentBack = span.BelowMark || f.Ahead || f.Sent < s.Cut
+		answer.WentBack = span.BelowMark || f.Ahead || max(1, f.Sent) < streamed || span.Backlog.Keepers.ahead()
 	}
 	answer.WentBack = answer.WentBack || slices.ContainsFunc(s.Marks, e.isBelow)
 	trimmedBeyondCut := min(span.Backlog.Floor, span.Backlog.Last) > cut

@@ -151,6 +151,8 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 		meta.Span.Replaced.Runs[i] = fleet.Run{FirstWrite: wide, LastEntry: wide}
 	}
 	meta.Span.Replaced.Sent = wide
+	keeper := eval.Keeper{Log: math.MaxUint32, Copied: math.MaxInt64 / 2}
+	meta.Span.Backlog.Keepers = eval.Keepers{Current: keeper, Old: keeper, Replaced: wide, Gap: wide, Fresh: 1}
 	for i := range meta.Span.Former {
 		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide, Unchecked: true}
 	}
