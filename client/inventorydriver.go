@@ -58,6 +58,9 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 		if result.Code == kv.Overloaded || result.Code == kv.Forbidden {
 			d.refusal.Store(failure)
 		}
+		if cmd.WaitRemote && table == inventory.Carts && d.state.described.Load().Durable {
+			d.state.refreshIfOlder(stalledLayoutLifetime) // An operator may have let orders go on without the standby.
+		}
 	}
 	return result
 }

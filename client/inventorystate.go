@@ -17,6 +17,9 @@ import (
 // layoutLifetime is how long a client in use may take to notice a new cell by itself. A cart's id that names one makes it ask at once.
 const layoutLifetime = 30 * time.Second
 
+// stalledLayoutLifetime takes its place while the orders of a durable inventory fail.
+const stalledLayoutLifetime = time.Second
+
 // An inventoryState is what all of a client's calls to one inventory share. There is none until a node has described the
 // inventory, so names that do not exist take no memory.
 type inventoryState struct {
@@ -54,10 +57,15 @@ func (inv *Inventory) begin(ctx context.Context, cell string) (*inventoryDriver,
 	if known && cell != "" && !slices.Contains(s.described.Load().Cells, cell) {
 		return d, s.refresh(ctx)
 	}
-	if now, last := int64(d.Now()), s.askedAt.Load(); now-last > int64(layoutLifetime) && s.askedAt.CompareAndSwap(last, now) {
-		go s.refresh(context.Background()) // If it fails, the cells that are known go on serving.
-	}
+	s.refreshIfOlder(layoutLifetime)
 	return d, nil
+}
+
+// refreshIfOlder asks for the layout in the background. If that fails, the cells that are known go on serving.
+func (s *inventoryState) refreshIfOlder(age time.Duration) {
+	if now, last := int64(time.Since(s.router.created)), s.askedAt.Load(); now-last > int64(age) && s.askedAt.CompareAndSwap(last, now) {
+		go s.refresh(context.Background())
+	}
 }
 
 func (c *Client) newInventoryState(name string, described *wire.Inventory) *inventoryState {
@@ -78,7 +86,7 @@ func (s *inventoryState) layout() inventory.Layout { return layoutOf(s.described
 func layoutOf(described *wire.Inventory) inventory.Layout {
 	return inventory.Layout{
 		Cells: described.Cells, ShardsPerCell: described.Shards, Keep: inventory.DefaultKeep,
-		NoStandby: described.NoStandby, Restored: described.Restored,
+		NoStandby: described.NoStandby, Durable: described.Durable, Restored: described.Restored,
 	}
 }
 

@@ -75,3 +75,29 @@ func TestBenchOfCarts(t *testing.T) {
 	sh.ok("bench", "checkout", "--carts", "--rate=30", "--duration=1s", "--deadline=1m", "--holds=0.5", "--flash-share=0.5", "--flash-stock=3", "--seed=1").
 		has(`{"correct": true, "cells": 2, "all": {"carts": 30}, "flash_sold": 3}`)
 }
+
+func TestADurableInventoryGoesOnAfterAFailover(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=3", "--nodes=3", "--batch=0")
+	sh.run("inventory", "create", "other", "--wait-remote", "--no-standby").fails(2, "bad_request")
+	sh.ok("inventory", "create", "default", "--wait-remote", "--feed=1h").has(`{"wait_remote": true}`)
+	sh.ok("inventory", "alter", "default", "--wait-remote=false").has(`{"wait_remote": false, "feed_ms": 3600000}`)
+	sh.ok("stock", "add", "mug", "--by=100")
+	east, token := sh.listenerIn("east-1")
+	newCart := func() string {
+		return sh.ok("cart", "new", "--addr="+east, "--token="+token).says("east-1/").object()["id"].(string)
+	}
+	plain, durable, held := newCart(), newCart(), newCart()
+	sh.ok("cart", "place", plain, "mug=1")
+	sh.ok("inventory", "alter", "default", "--wait-remote").has(`{"wait_remote": true}`)
+	sh.ok("cart", "hold", held, "mug=4", "--for=1h")
+	sh.run("cart", "place", held).fails(2, "bad_request").says("must give its lines")
+	sh.ok("cart", "place", durable, "mug=2")
+
+	sh.ok("dev", "kill", "east-1")
+	sh.insist("cell", "failover", "east-1", "--max-loss=1h")
+	sh.insist("cart", "place", held, "mug=4")
+	sh.ok("cart", "get", plain).has(`{"state": "placed"}`)
+	sh.ok("cart", "get", durable).has(`{"state": "placed"}`)
+	sh.insist("stock", "get", "mug").has(`{"available": 93}`)
+}

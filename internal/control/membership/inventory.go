@@ -15,6 +15,9 @@ func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpe
 	if err != nil {
 		return nil, err
 	}
+	if spec.WaitRemote {
+		return nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so its orders have no standby to wait for", m.cfg.Cell)
+	}
 	for _, table := range tables {
 		if _, err := m.provideTable(ctx, "ensure-table", table); hasCode(err, "table_exists") {
 			return nil, spec.ErrExists()

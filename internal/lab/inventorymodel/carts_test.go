@@ -16,7 +16,10 @@ func (sc *scenario) cartSteps(all *steps, s, c int) {
 			}
 			row[rowCart+c] = to
 			row[rowFree] -= takes
-			st.acknowledged[s][c] = to == placed // A plain acknowledgment, which does not wait for the standby.
+			st.acknowledged[s][c] = false
+			if sc.answersAtOnce(&st.shard[s], to) && verb != "expires" {
+				sc.show(st, s, c)
+			}
 			if to == held && sc.mistake == unguardedExpiry {
 				st.told.everHeld[s][c] = true
 			}

@@ -18,6 +18,7 @@
 //	transfers_test.go   units move between the home and the shards
 //	carts_test.go       carts take units, and move to the archive
 //	reopen_test.go      a shard fails over, and is reopened
+//	durable_test.go     a shard makes its orders wait, and so needs no replay
 //	count_test.go       a caller finds out whether the item is sold out
 //	protocol_test.go    the searches, and the mistakes that they must catch
 package inventorymodel

@@ -7,13 +7,14 @@ const (
 	unitLost     violation = "a unit was lost, or taken twice"
 	oversold     violation = "more orders were acknowledged than there is stock"
 	orderLost    violation = "an acknowledged order was lost"
+	cancelLost   violation = "an acknowledged cancel was lost"
 	falseSoldOut violation = "sold_out was answered while a unit was free"
 )
 
 // eventualRows returns a shard's rows as they will be once its dropped writes have been replayed.
 func (s *shard) eventualRows() [rowCount]int8 {
 	row := s.primary.row
-	if s.primary.settled < s.lossEpoch {
+	if s.primary.settled < s.lossEpoch && s.primary.durability != durable {
 		old := &s.retired[s.primary.settled]
 		for r := range row {
 			if old.dropped&(1<<r) != 0 {
@@ -60,7 +61,7 @@ func (st *state) unsold() int8 {
 func (sc *scenario) check(st *state) violation {
 	total := st.home.free
 	var orders int8
-	lacksOrder := false
+	lacksOrder, lacksCancel := false, false
 	for s := range st.shard {
 		row := st.shard[s].eventualRows()
 		toShard := st.home.granted[s] - row[rowReceived]
@@ -75,6 +76,7 @@ func (sc *scenario) check(st *state) violation {
 				orders++
 				lacksOrder = lacksOrder || st.cart(s, c, &row) != placed
 			}
+			lacksCancel = lacksCancel || s == 0 && st.refunded[c] && st.cart(s, c, &row) != ended
 		}
 	}
 	switch {
@@ -90,6 +92,8 @@ func (sc *scenario) check(st *state) violation {
 		return oversold
 	case lacksOrder && sc.mistake != staysOpen: // That mistake loses an order at once. The search goes on to show the worse harm.
 		return orderLost
+	case lacksCancel:
+		return cancelLost
 	}
 	return ""
 }

@@ -48,6 +48,12 @@ const (
 	lateCancelIgnoresCart
 	lateCancelIsDeleted
 
+	orderSkipsDurableRow
+	cancelSkipsDurableRow
+	readsShowUnconfirmed
+	endingOpensAtOnce
+	endsWithoutStandby
+
 	mistakeCount
 )
 
@@ -59,6 +65,7 @@ var (
 	reopens     = scenario{stock: 1, grants: 1, returns: 1, carts: [shards]int{1, 1}, failovers: 2, oldCells: true}
 	archives    = scenario{stock: 2, grants: 2, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true}
 	lateCancels = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true, lateCancels: true}
+	durables    = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, holds: true, cancels: true, durable: true}
 	twoDates    = scenario{stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true}
 )
 
@@ -93,6 +100,7 @@ func TestTheProtocolKeepsItsInvariants(t *testing.T) {
 		"the archive":                       archives,
 		"the archive, with accepted loss":   archives.lossy(),
 		"the archive, with ids of two ages": twoDates,
+		"a durable shard":                   durables,
 		"late cancels":                      lateCancels,
 		"late cancels, with accepted loss":  lateCancels.lossy(),
 	})
@@ -109,6 +117,7 @@ func TestTheProtocolKeepsItsInvariantsInLargerSearches(t *testing.T) {
 		"the last unit":                          {stock: 1, grants: 2, returns: 2, carts: [shards]int{1, 1}, failovers: 2, holds: true, counts: true},
 		"reopening":                              {stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2, oldCells: true},
 		"the archive":                            {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true, acceptLoss: true},
+		"a durable shard":                        {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 2, holds: true, cancels: true, durable: true},
 		"late cancels, whose unit is sold again": {stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, archives: true, lateCancels: true, acceptLoss: true},
 	})
 }
@@ -154,6 +163,12 @@ func TestEveryMistakeIsCaught(t *testing.T) {
 		lateCancelRepeats:     {"a late cancel does not check its own row", lateCancels, unitMade},
 		lateCancelIgnoresCart: {"a late cancel does not check the cart's row", lateCancels.lossy(), unitMade},
 		lateCancelIsDeleted:   {"the row of a late cancel is deleted with its cart", lateCancels, unitMade},
+
+		orderSkipsDurableRow:  {"a plain order does not check that its shard is plain", durables, orderLost},
+		cancelSkipsDurableRow: {"a plain cancel does not check that its shard is plain", durables, cancelLost},
+		readsShowUnconfirmed:  {"a read or the feed shows an order that the standby lacks", durables, orderLost},
+		endingOpensAtOnce:     {"a shard that is ceasing to be durable opens with no replay", durables, cancelLost},
+		endsWithoutStandby:    {"a shard is plain before its standby has heard of that", durables, cancelLost},
 	}
 	for m := noMistake + 1; m < mistakeCount; m++ {
 		each := cases[m]

@@ -34,7 +34,7 @@ func (sc *scenario) failOver(sh *shard) {
 		}
 	}
 	sh.retired[sh.lossEpoch] = old
-	sh.primary = sh.standby
+	sh.primary, sh.endingConfirmed = sh.standby, false
 	sh.lossEpoch++
 	if sc.mistake == staysOpen {
 		sh.primary.open = sh.lossEpoch
@@ -72,6 +72,13 @@ func (sc *scenario) reopenSteps(all *steps, s int) {
 			}
 		})
 	}
+	if sc.durable {
+		add("it is durable, so it is marked settled at once", func(sh *shard) {
+			if sh.primary.durability == durable || sh.primary.durability == ending && sc.mistake == endingOpensAtOnce {
+				sc.settle(sh)
+			}
+		})
+	}
 	add("it opens", func(sh *shard) {
 		if waitedFor(&sh.primary, &sh.standby, sc.mistake == openWithoutStandby).settled == sh.lossEpoch {
 			sh.primary.open = sh.lossEpoch
@@ -81,7 +88,7 @@ func (sc *scenario) reopenSteps(all *steps, s int) {
 
 func (sc *scenario) replay(sh *shard, epoch int8, r int) {
 	old := &sh.retired[epoch]
-	if old.away || old.dropped&(1<<r) == 0 || sh.primary.settled != epoch && sc.mistake != unguardedReplay {
+	if sh.primary.durability == durable || old.away || old.dropped&(1<<r) == 0 || sh.primary.settled != epoch && sc.mistake != unguardedReplay {
 		return
 	}
 	sh.primary.row[r] = old.row[r]

@@ -26,6 +26,7 @@ type scenario struct {
 	lateCancels bool // A sealed order may be canceled.
 	oldCells    bool // A failed cell stays away for a while, and its copy is freed after a reopening.
 	acceptLoss  bool // An operator may reopen a shard without its dropped writes.
+	durable     bool // Shard 0 may be made durable, and plain again.
 
 	mistake mistake
 }
@@ -70,6 +71,7 @@ type shardRows struct {
 	row           [rowCount]int8
 	settled, open int8
 	replaying     bool
+	durability    durability // A reopening does not replay it.
 }
 
 // A retiredCopy is what a failover leaves in the old cell.
@@ -91,6 +93,8 @@ type shard struct {
 	lossEpoch        int8                      // How many failovers it has had.
 	retired          [maxFailovers]retiredCopy // By the loss epoch that the failover ended.
 	reopening        reopening
+
+	endingConfirmed bool // The standby has had the present version of the row that says ending.
 }
 
 func (s *shard) isOpen() bool { return s.primary.open == s.lossEpoch }
@@ -106,6 +110,7 @@ type state struct {
 
 	// For the checker: the carts that a shopper was told are placed, and has not canceled.
 	acknowledged [shards][cartsEach]bool
+	refunded     [cartsEach]bool // Those of shard 0 whose cancel was shown, in a scenario with durable.
 }
 
 // told is what the answers so far may have said to any caller.
@@ -134,6 +139,9 @@ func (sc *scenario) noteAnswers(st *state) {
 	}
 	if sc.archives {
 		sc.noteArchiveAnswers(st)
+	}
+	if sc.durable {
+		sc.noteConfirmedCarts(st)
 	}
 }
 
@@ -184,6 +192,9 @@ func (sc *scenario) search() statesearch.Finding[violation] {
 	}
 	if sc.archives {
 		sc.archiveSteps(&all)
+	}
+	if sc.durable {
+		sc.durabilitySteps(&all)
 	}
 	if sc.counts {
 		sc.countSteps(&all)

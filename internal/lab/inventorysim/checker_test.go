@@ -53,6 +53,7 @@ type cart struct {
 	mayExist   int                // The writes that were not refused, or have not been yet.
 	cancelSent bool
 	refunded   bool // A cancel was acknowledged that began after the order had waited.
+	shownEnded bool // An answer has said that it was canceled or had expired, in a run that accepts no loss.
 
 	acknowledged bool        // As placed.
 	waited       bool        // With wait_remote.
@@ -102,7 +103,10 @@ func (r rows) number(key string) int64 {
 // eventualRows returns a shard's rows as they will be once its dropped writes have been replayed.
 func (ck *checker) eventualRows(shard inventory.Shard) rows {
 	s := ck.w.shard(shard)
-	if old := s.firstRetiredSince(uint64(s.primary.number("{" + shard.String() + "}/settled"))); old != nil {
+	at := "{" + shard.String() + "}/"
+	settled := uint64(s.primary.number(at + "settled"))
+	skipsReplay := string(s.primary[at+"durable"].Value) == "on" && s.wholeSince(settled)
+	if old := s.firstRetiredSince(settled); old != nil && !skipsReplay {
 		return old.rows
 	}
 	return s.primary
@@ -165,6 +169,8 @@ func (ck *checker) checkCart(c *cart, shard, archive rows) {
 		ck.w.failf("invariant 2: cart %v is %v, though every call was refused", c.id, c.record.State)
 	case c.refunded && c.record.State != inventory.Canceled:
 		ck.w.failf("invariant 3: the cancel of order %v was acknowledged, and it is %v", c.id, c.record.State)
+	case c.shownEnded && units != nil:
+		ck.w.failf("invariant 3: cart %v was shown to have ended, and is %v", c.id, c.record.State)
 	case ck.mustBePlaced(c) && (c.record.State != inventory.Placed || !bytes.Equal(c.record.Order, c.order)):
 		ck.w.failf("invariant 3: order %v was acknowledged, and is %v", c.id, c.record.State)
 	}

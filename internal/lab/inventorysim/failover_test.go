@@ -91,7 +91,7 @@ func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
 		shard.failOver(st.now)
 		got := map[inventory.CartID][]inventory.State{}
 		reopen := func(d inventory.Driver, refuses bool) error {
-			return st.inv.Reopen(feedDriver{d.(driver), got, refuses}, east, uint64(shard.role.LossEpoch), func(inventory.Driver, uint64) ([]inventory.DroppedWrite, error) {
+			return st.inv.Reopen(feedDriver{d.(driver), got, refuses}, east, uint64(shard.role.LossEpoch), shard.wholeSince, func(inventory.Driver, uint64) ([]inventory.DroppedWrite, error) {
 				return shard.firstRetiredSince(0).dropped, nil
 			})
 		}

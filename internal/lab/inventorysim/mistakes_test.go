@@ -21,6 +21,7 @@ type mistake struct {
 	key    string
 	change func(*kv.Command, *kv.Op)
 
+	durable       bool // Only a durable sale shows it.
 	trustsSilence bool // The salvage of a cell that is away is taken to be empty.
 	readsOnce     bool // The second round of a count gets the answers of the first.
 }
@@ -71,7 +72,13 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 	in := func(name string, table inventory.Table, kind kv.OpKind, key string, change func(*kv.Command, *kv.Op)) mistake {
 		return mistake{name: name, table: table, kind: kind, key: key, change: change}
 	}
+	durable := func(name string, kind kv.OpKind, key string, change func(*kv.Command, *kv.Op)) mistake {
+		return mistake{name: name, table: carts, kind: kind, key: key, change: change, durable: true}
+	}
 	for _, m := range []mistake{
+		durable("a plain order does not check that its shard is plain", kv.Check, "/durable", dropCondition),
+		durable("a read shows an order that the standby lacks", kv.Check, "/cart/", only(kv.IfConfirmed, dropCondition)),
+		durable("a shard is plain before its standby has heard of that", kv.Put, "/durable", skipStandby),
 		in("a grant does not wait for the standby", items, kv.Add, "/granted/", skipStandby),
 		in("a return does not wait for the standby", carts, kv.Add, "/returned", skipStandby),
 		in("a receipt adds an amount", carts, kv.Add, "/received", dropGuard),

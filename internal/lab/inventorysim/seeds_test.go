@@ -18,8 +18,17 @@ import (
 var onlySeed = flag.Uint64("seed", 0, "play only this seed, and trace it")
 
 func TestSeeds(t *testing.T) {
+	playSeeds(t, mistake{}, []string{
+		"place ok", "place duplicate", "place duplicate from the archive", "place sold_out", "place unavailable", "place unknown",
+		"place shard_closed", "place cart_ended", "hold ok", "cancel ok", "cancel of a sealed order", "exact count", "removal ok",
+		"removal sold_out", "replayed", "loss accepted", "order given up", "process died",
+	})
+}
+
+// playSeeds fails unless each of some events happens in some seed.
+func playSeeds(t *testing.T, kind mistake, events []string) {
 	if *onlySeed != 0 {
-		if failure := playSeed(*onlySeed, mistake{}, tally{}, t.Logf); failure != "" {
+		if failure := playSeed(*onlySeed, kind, tally{}, t.Logf); failure != "" {
 			t.Fatal(failure)
 		}
 		return
@@ -30,16 +39,12 @@ func TestSeeds(t *testing.T) {
 	}
 	seen := tally{}
 	for seed := uint64(1); seed <= seeds; seed++ {
-		if failure := playSeed(seed, mistake{}, seen, nil); failure != "" {
+		if failure := playSeed(seed, kind, seen, nil); failure != "" {
 			t.Fatalf("seed %d, %s", seed, failure)
 		}
 	}
 	t.Log(seen)
-	for _, event := range []string{
-		"place ok", "place duplicate", "place duplicate from the archive", "place sold_out", "place unavailable", "place unknown",
-		"place shard_closed", "place cart_ended", "hold ok", "cancel ok", "cancel of a sealed order", "exact count", "removal ok",
-		"removal sold_out", "replayed", "loss accepted", "order given up", "process died",
-	} {
+	for _, event := range events {
 		if seen[event] == 0 {
 			t.Errorf("no seed had: %s", event)
 		}
@@ -64,6 +69,7 @@ type sale struct {
 	*world
 	seen       tally
 	acceptLoss bool
+	durable    bool           // An operator turns that on and off. See durable_test.go.
 	requests   []stockRequest // Those that were acknowledged.
 }
 
@@ -77,6 +83,9 @@ const saleLength = 20 * time.Second
 
 // playSeed returns the first check that failed, or "".
 func playSeed(seed uint64, m mistake, seen tally, logf func(string, ...any)) string {
+	if m.durable {
+		return playSeedWith(seed, m, seen, logf, (*sale).sellDurably)
+	}
 	return playSeedWith(seed, m, seen, logf, (*sale).sellAndRest)
 }
 
@@ -143,6 +152,7 @@ func (s *sale) failOver(t *actor.Task, target *span) {
 		}
 		s.tracef("%s fails over, and drops %d entries", target.name, len(target.backlog))
 		target.failOver(s.now + s.upTo(pick(s.world, ms, longestAbsence)))
+		target.retired[len(target.retired)-1].unproved = s.durable && s.chance(0.2)
 		s.checker.check()
 		s.after(s.upTo(300*ms), target.addStandby)
 	}
@@ -151,6 +161,9 @@ func (s *sale) failOver(t *actor.Task, target *span) {
 // process is one program with a handle of its own. It has shoppers, and also does the work of the inventory's actor.
 func (s *sale) process(process *actor.Task) {
 	inv := s.newHandle()
+	if s.durable {
+		inv = s.newStaleHandle(process)
+	}
 	every := func(pause time.Duration, work func(d driver)) {
 		process.Go(func(t *actor.Task) {
 			for {
@@ -169,6 +182,11 @@ func (s *sale) process(process *actor.Task) {
 	every(500*ms, func(d driver) { s.expect("expiry", inv.ExpireHolds(d, pick(s.world, s.layout.Shards()...))) })
 	every(500*ms, func(d driver) { s.expect("archiving", inv.ArchiveCarts(d, pick(s.world, s.layout.Shards()...))) })
 	every(200*ms, func(d driver) { s.reopen(inv, d, pick(s.world, s.layout.Shards()...), s.acceptLoss && s.chance(0.4)) })
+	if s.durable {
+		every(300*ms, func(d driver) {
+			s.expect("setting", inv.SetDurable(d, pick(s.world, s.layout.Shards()...), s.layout.Durable, s.chance(0.2)))
+		})
+	}
 	process.Sleep(actor.Forever)
 }
 
@@ -238,6 +256,7 @@ func (s *sale) write(what string, c *cart, lines []inventory.Line, call func() (
 	c.mayExist++
 	answer, err := call()
 	s.expect(what, err)
+	s.noteShown(c, answer, err)
 	if err != nil && inventory.CodeOf(err) != inventory.Unknown && inventory.CodeOf(err) != inventory.CartEnded {
 		c.mayExist--
 	}
@@ -276,6 +295,7 @@ func (s *sale) read(inv *inventory.Inventory, d driver, c *cart) {
 	before := *c
 	answer, err := inv.Cart(d, c.id)
 	s.expect("read", err)
+	s.noteShown(c, answer, err)
 	before.cancelSent = c.cancelSent
 	missing := inventory.CodeOf(err) == inventory.CartNotFound
 	if s.checker.mustBePlaced(&before) && (missing || err == nil && !answer.ShardClosed && answer.State != inventory.Placed) {
@@ -320,7 +340,9 @@ func (s *sale) reopen(inv *inventory.Inventory, d driver, shard inventory.Shard,
 		}
 		return
 	}
-	err := inv.Reopen(d, shard, uint64(lossEpoch), func(d inventory.Driver, settled uint64) ([]inventory.DroppedWrite, error) {
+	askedOldCell := false
+	err := inv.Reopen(d, shard, uint64(lossEpoch), target.wholeSince, func(d inventory.Driver, settled uint64) ([]inventory.DroppedWrite, error) {
+		askedOldCell = true
 		d.Wait(nil, s.upTo(100*ms))
 		old := target.firstRetiredSince(settled)
 		switch {
@@ -333,6 +355,9 @@ func (s *sale) reopen(inv *inventory.Inventory, d driver, shard inventory.Shard,
 		return old.dropped, nil
 	})
 	if !errors.Is(err, errCellAway) {
+		if err == nil && !askedOldCell {
+			s.seen["reopened with no replay"]++
+		}
 		s.expect("reopening", err)
 	}
 }

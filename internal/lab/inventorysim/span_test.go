@@ -60,6 +60,7 @@ type retiredCopy struct {
 	rows      rows
 	dropped   []inventory.DroppedWrite
 	backAt    time.Duration // Its cell is away until then.
+	unproved  bool          // The failover was not whole.
 }
 
 // A span is one shard, one item's home, or the archive.
@@ -114,6 +115,14 @@ func (s *span) addStandby() {
 
 // run evaluates a command, and commits what it wrote.
 func (s *span) run(cmd kv.Command) kv.Result {
+	cmd.Ops = slices.Clone(cmd.Ops)
+	for i := range cmd.Ops {
+		if op := &cmd.Ops[i]; op.If.Test == kv.IfConfirmed && s.standbyLacks(op.Key) { // The evaluator hears from no standby here.
+			op.If.Test = kv.IfAbsent
+		} else if op.If.Test == kv.IfConfirmed {
+			op.If.Test = kv.Always
+		}
+	}
 	s.leader.Begin(s.now())
 	result, err := s.leader.Run(&cmd, cmd.Position(), false)
 	must(err)
@@ -131,6 +140,10 @@ func (s *span) run(cmd kv.Command) kv.Result {
 		s.backlog = append(s.backlog, entry{changes: effects.Changes, clock: effects.Meta.Clock})
 	}
 	return result
+}
+
+func (s *span) standbyLacks(key []byte) bool {
+	return s.standby != nil && s.standby[string(key)].Version != s.primary[string(key)].Version
 }
 
 // onceCopied calls f when the standby has all that has been written, and never if a failover comes first.
@@ -183,6 +196,10 @@ func (s *span) firstRetiredSince(settled uint64) *retiredCopy {
 		}
 	}
 	return nil
+}
+
+func (s *span) wholeSince(settled uint64) bool {
+	return !slices.ContainsFunc(s.retired, func(r retiredCopy) bool { return uint64(r.lossEpoch) > settled && r.unproved })
 }
 
 func must(err error) {

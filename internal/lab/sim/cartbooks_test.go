@@ -128,6 +128,9 @@ func (s *cartSale) observe(cart *soldCart, before inventory.State, found invento
 	case found.Units() != nil && !slices.Equal(found.Lines, cart.lines) || found.State == inventory.Placed && string(found.Order) != cart.id.String():
 		s.failf("P25: cart %v should have %v, and is %+v", cart.id, cart.lines, found)
 	}
+	if s.durable && found.State == inventory.Held {
+		return // A failover may drop a hold.
+	}
 	if cart.known = max(cart.known, found.State); cart.known > inventory.Placed && cart.endedAt == 0 {
 		cart.endedAt = s.now
 	}
@@ -152,7 +155,8 @@ func (s *cartSale) awaitOpenShards() {
 		placed := func() fleet.PlacedShard { return s.chronicle.Map.Shards()[i] }
 		s.await("the reopening of "+shard.Name(), func() error {
 			status := s.askKeeperOf(placed, shardkeeper.MethodStatus)
-			if status.State == adminapi.ShardClosed && (strings.Contains(status.Reason, "backlog overflowed") || status.DroppedIn != "" && s.site(status.DroppedIn).destroyed) {
+			needsNobody := slices.Contains(s.durableCells, shard.Cell) && placed().Span.WholeSince(placed().Inherited)
+			if status.State == adminapi.ShardClosed && !needsNobody && (strings.Contains(status.Reason, "backlog overflowed") || status.DroppedIn != "" && s.site(status.DroppedIn).destroyed) {
 				s.note(cartLossAgreed, nil)
 				s.lossAccepted[shard.Shard] = true
 				status = s.askKeeperOf(placed, shardkeeper.MethodAcceptLoss)
@@ -222,9 +226,11 @@ func (s *cartSale) checkBooks(t *actor.Task) {
 
 // finishCart returns the units that a cart keeps. It cancels one that an expiry or a late write could change during the count.
 func (c *cartCaller) finishCart(d inventory.Driver, cart *soldCart) []inventory.Line {
-	if shard, _ := c.layout().ShardOf(cart.id); c.lossAccepted[shard] && cart.waited {
+	switch shard, _ := c.layout().ShardOf(cart.id); {
+	case slices.Contains(c.durableCells, shard.Cell) || !c.lossAccepted[shard]:
+	case cart.waited:
 		cart.known = inventory.Placed
-	} else if c.lossAccepted[shard] {
+	default:
 		cart.known = 0
 	}
 	found, err := c.readCart(d, cart)

@@ -44,17 +44,28 @@ func runCarts(seed uint64, trace io.Writer) Outcome {
 
 // runCartsWith calls waitOut while the faults go on.
 func runCartsWith(seed uint64, trace io.Writer, waitOut func(*cartSale, *fate)) Outcome {
+	return runSale(seed, trace, false, waitOut)
+}
+
+func runSale(seed uint64, trace io.Writer, durable bool, waitOut func(*cartSale, *fate)) Outcome {
 	w := newWorld(seed, trace)
 	settings := randomFleet(w.dice)
 	settings.tables, settings.cell.nodes = settings.tables[:1], 3
 	settings.backlog = pick[uint64](w.dice, 64<<10, 64<<20, 64<<20)
 	return playFleet(w, settings, func(g *globe) {
 		keep := pick(g.dice, time.Second, 5*time.Second, time.Hour)
-		g.insist(directory.MethodCreateInventory, adminapi.InventorySpec{Name: shopName, Shards: pick(g.dice, 1, 1, 2), Keep: adminapi.MillisOf(keep)})
+		spec := adminapi.InventorySpec{Name: shopName, Shards: pick(g.dice, 1, 1, 2), Keep: adminapi.MillisOf(keep), WaitRemote: durable}
+		if durable {
+			spec.Feed = adminapi.MillisOf(time.Hour)
+		}
+		g.insist(directory.MethodCreateInventory, spec)
 		g.settle()
-		s := &cartSale{globe: g, scheduler: actor.NewScheduler(nil), lossAccepted: map[inventory.Shard]bool{}}
+		s := &cartSale{globe: g, durable: durable, scheduler: actor.NewScheduler(nil), lossAccepted: map[inventory.Shard]bool{}}
 		defer s.scheduler.Close()
 		s.inTask(s.stockItems)
+		if durable {
+			s.inTask(s.makeShardsDurable)
+		}
 		selling := s.start(s.sell)
 		faults := tempt(g)
 		faults.blows = append(faults.blows, slices.Repeat([]blow{(*fate).splitBrain}, 1+len(faults.blows)/8)...)
@@ -73,6 +84,9 @@ type cartSale struct {
 	*globe
 	scheduler *actor.Scheduler
 	wakeAt    time.Duration
+	durable   bool
+
+	durableCells []string // Their shards were durable before the faults. A later cell's may be failed over before it is.
 
 	items        []string
 	carts        []*soldCart
@@ -108,7 +122,12 @@ type cartCaller struct {
 }
 
 func (s *cartSale) newCaller(process *actor.Task, in *site) *cartCaller {
-	return &cartCaller{s, in, process, newRangeClient(in, nil), inventory.New(s.layout)}
+	unaware := s.durable && s.chance(0.3) // Its layout is from before the inventory became durable.
+	return &cartCaller{s, in, process, newRangeClient(in, nil), inventory.New(func() inventory.Layout {
+		layout := s.layout()
+		layout.Durable = layout.Durable && !unaware
+		return layout
+	})}
 }
 
 func (s *cartSale) layout() inventory.Layout {
@@ -178,6 +197,9 @@ func (s *cartSale) sell(t *actor.Task) {
 }
 
 func (c *cartCaller) run() {
+	if c.durable {
+		c.process.Go(c.followFeed)
+	}
 	for ; ; c.process.Sleep(c.between(0, 250*ms)) {
 		c.process.Go(func(t *actor.Task) {
 			d := c.driver(t, pick(c.dice, 300*ms, 2*time.Second, 2*time.Second, 15*time.Second))

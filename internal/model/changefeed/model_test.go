@@ -300,7 +300,7 @@ func (s *span) advance(p changefeed.Part) (changefeed.Page, error) {
 	var result kv.Result
 	s.inBatch(cmd.Position(), func(r *modelRange) {
 		if cmd.Ops[0].Feed {
-			result = must(r.logs.Read(&cmd))
+			result = must(r.logs.Read(&cmd, nil))
 		} else {
 			result = r.scan(cmd.Ops[0])
 		}

@@ -33,14 +33,18 @@ type reader struct {
 	rangeEpoch  uint64
 	sharedTable string
 	room        int
+	withheld    Withheld
 }
 
+// Withheld reports whether a change may not be shown yet. The feed then seems to end before its record. Nil withholds nothing.
+type Withheld func(key []byte, version kv.Version) (bool, error)
+
 // Read answers a consumer's command, which is a scan with kv.Op.Feed. The feed must be on. An error comes from the Rows.
-func (ls *Logs) Read(cmd *kv.Command) (kv.Result, error) {
+func (ls *Logs) Read(cmd *kv.Command, withheld Withheld) (kv.Result, error) {
 	encoded := codec.NewReader(cmd.Ops[0].After)
 	r := reader{
 		place: readPlace(encoded), answer: answer{lossEpoch: ls.span.LossEpoch},
-		rangeEpoch: ls.epoch, sharedTable: cmd.SharedTable, room: pageSizeOf(&cmd.Ops[0]),
+		rangeEpoch: ls.epoch, sharedTable: cmd.SharedTable, room: pageSizeOf(&cmd.Ops[0]), withheld: withheld,
 	}
 	if encoded.Finish() != nil || r.log != cmd.Position() || r.step == beginning && r.log != r.segment.First {
 		return kv.Failure(kv.BadRequest, "the place in the change feed is malformed"), nil
@@ -217,7 +221,7 @@ func (r *reader) searchLeftOf(p keyspace.Position) {
 }
 
 func (r *reader) readPage() error {
-	l := r.current
+	l, withheld := r.current, false
 	for end := min(l.next, r.next+maxPageRecords); r.next < end && r.room > 0; r.next++ {
 		record, err := l.record(r.next)
 		if err != nil || !r.narrowTo(record.last) {
@@ -227,6 +231,11 @@ func (r *reader) readPage() error {
 		if err != nil {
 			return err
 		}
+		if withheld, err = r.isWithheld(block); err != nil {
+			return err
+		} else if withheld {
+			break
+		}
 		if len(block) > 0 {
 			r.answer.blocks = codec.AppendBytes(codec.AppendUint(r.answer.blocks, record.stamp.Epoch), block)
 		}
@@ -234,9 +243,21 @@ func (r *reader) readPage() error {
 	}
 	if r.next < l.next || r.narrowTo(l.last) {
 		r.epoch = 0
-		r.answer.places, r.answer.caughtUp = append(r.answer.places, r.place), r.next == l.next
+		r.answer.places, r.answer.caughtUp = append(r.answer.places, r.place), r.next == l.next || withheld
 	}
 	return nil
+}
+
+func (r *reader) isWithheld(block []byte) (withheld bool, failure error) {
+	if r.withheld == nil {
+		return false, nil
+	}
+	err := visitBlock(block, func(c *Change) {
+		if !withheld && failure == nil {
+			withheld, failure = r.withheld(c.Key, c.Version)
+		}
+	})
+	return withheld, errors.Join(failure, err)
 }
 
 // narrowTo sends the positions beyond last on to the next log, and reports whether any others are left.

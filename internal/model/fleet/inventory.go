@@ -13,7 +13,7 @@ func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 	if !exists {
 		return inventory.Layout{}, false
 	}
-	layout := inventory.Layout{ShardsPerCell: carts.Shards, Keep: carts.Keep, NoStandby: carts.NoStandby, Restored: carts.RestoredCells != ""}
+	layout := inventory.Layout{ShardsPerCell: carts.Shards, Keep: carts.Keep, NoStandby: carts.NoStandby, Durable: carts.Durable, Restored: carts.RestoredCells != ""}
 	for _, c := range m.Cells {
 		layout.Cells = append(layout.Cells, c.Name)
 	}

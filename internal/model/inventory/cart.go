@@ -43,8 +43,8 @@ func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Durat
 	}})
 }
 
-// Place makes a cart an order. With no lines it takes those that are held. With waitRemote it answers only once the
-// shard's standby has the order.
+// Place makes a cart an order. With no lines it takes those that are held. With waitRemote, or in a durable shard,
+// it answers only once the shard's standby has the order.
 func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, waitRemote bool) (Cart, error) {
 	c := inv.begin(d)
 	lines, err := checkLines(lines)
@@ -56,8 +56,8 @@ func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, wai
 	case waitRemote && c.layout.NoStandby:
 		return Cart{}, errNoStandby
 	}
-	return c.update(id, change{likelyNew: len(lines) > 0, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
-		next := Record{State: Placed, Lines: lines, Order: order, Waited: waitRemote}
+	return c.update(id, change{likelyNew: len(lines) > 0, finishes: true, takesHeld: len(lines) == 0, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
+		next := Record{State: Placed, Lines: lines, Order: order}
 		if len(lines) == 0 {
 			next.Lines = old.Lines
 		}
@@ -82,13 +82,13 @@ func checkUnfinished(id CartID, r Record) error {
 }
 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a late attempt.
-// With waitRemote, or if the order is sure to survive a failover, it answers only once the shard's standby has the cancel.
+// With waitRemote, in a durable shard, or if the order is sure to survive a failover, it answers only once the standby has the cancel.
 func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool) (Cart, error) {
 	c := inv.begin(d)
 	if waitRemote && c.layout.NoStandby {
 		return Cart{}, errNoStandby
 	}
-	return c.update(id, change{cancels: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
+	return c.update(id, change{cancels: true, finishes: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
 		if old.State == Canceled || old.State == Expired {
 			return old, nil
 		}
@@ -109,6 +109,8 @@ func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
 		found, err = c.findCart(shard, id, true)
 		if closed = CodeOf(err) == ShardClosed; closed {
 			found, err = c.findCart(shard, id, false)
+		} else if err == nil {
+			err = c.checkShowable(shard, id, found)
 		}
 		return err
 	})
@@ -137,6 +139,7 @@ type storedCart struct {
 	tooOld bool    // The shard has no row, and will never take one with this id.
 
 	canceledApart bool // It is a sealed order, whose cancel is a row of its own.
+	durable       bool // Its shard was found to be.
 }
 
 // needsSafeCancel reports whether the cart is an order that a failover may be unable to drop, though it could drop a cancel.
@@ -156,7 +159,7 @@ func decodeCart(row kv.Item) (found storedCart, err error) {
 
 // findCart looks in the archive only after the shard. A cart moves the other way, so it cannot be missed.
 func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, error) {
-	ops := []kv.Op{get(shard.cartKey(id)), get(shard.key(rowHorizon)), get(shard.canceledKey(id))}
+	ops := []kv.Op{get(shard.cartKey(id)), get(shard.key(rowHorizon)), get(shard.canceledKey(id)), get(shard.key(rowDurable))}
 	if mustBeOpen {
 		ops = shard.whileOpen(ops...)
 	}
@@ -164,7 +167,7 @@ func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, err
 	if err != nil {
 		return storedCart{}, err
 	}
-	rows := result.Items[len(ops)-3:]
+	rows := result.Items[len(ops)-4:]
 	horizon, err := numberIn(rows[1])
 	if err != nil {
 		return storedCart{}, err
@@ -176,6 +179,7 @@ func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, err
 	if rows[2].Found && found.State == Placed {
 		found.State, found.canceledApart = Canceled, true
 	}
+	found.durable = rows[3].Found && !c.layout.NoStandby // A restore may have brought the row.
 	return found, err
 }
 

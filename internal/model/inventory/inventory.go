@@ -9,7 +9,7 @@
 //  1. For each item, stocked = free at home + in transit + free in shards + held + placed. No term is negative.
 //  2. A cart takes all its lines or none, once for each id.
 //  3. Acknowledged orders never exceed the stock, and none is lost, except by AcceptLoss. Even then 1 and 2 hold, and the
-//     orders that waited for their standby survive.
+//     orders that waited for their standby survive. In a durable shard they all wait.
 //  4. SoldOut means that the whole fleet had too few unheld units at one moment, no earlier than 1 s before the call.
 //
 // The package reaches the world only through a Driver, so goroutines, an actor's tasks and a seeded simulation can all run it.

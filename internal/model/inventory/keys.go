@@ -31,6 +31,7 @@ const (
 	rowOpen      = "open"
 	rowSettled   = "settled"
 	rowReplaying = "replaying"
+	rowDurable   = "durable"
 )
 
 func homeKey(item, row string) []byte { return []byte("{" + item + "}/" + row) }

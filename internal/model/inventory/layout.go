@@ -42,6 +42,7 @@ type Layout struct {
 	ShardsPerCell int           // It never changes, or a retry could reach another shard.
 	Keep          time.Duration // A finished cart stays in its shard for this long.
 	NoStandby     bool          // The tables have no standbys, so transfers do not wait for any.
+	Durable       bool          // Orders and cancels always wait. A shard may say so too, and is then obeyed.
 	Restored      bool          // A restore of a backup created it.
 }
 

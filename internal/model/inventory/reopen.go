@@ -50,29 +50,32 @@ type Salvage func(d Driver, settled uint64) ([]DroppedWrite, error)
 // Reopen replays a closed shard's dropped writes, and opens it. The lossEpoch is its span's, as the caller's map has it.
 // Only after Reopen or AcceptLoss has returned nil may the old cell's copy be freed.
 //
+// If every failover since the loss epoch `settled` was whole, a durable shard opens with no salvage.
+//
 // After an error, call it again with a fresh map. Any number of callers may run it at once. It passes on the salvage's errors.
-func (inv *Inventory) Reopen(d Driver, shard Shard, lossEpoch uint64, salvage Salvage) error {
+func (inv *Inventory) Reopen(d Driver, shard Shard, lossEpoch uint64, wholeSince func(settled uint64) bool, salvage Salvage) error {
 	assert(salvage != nil, "only AcceptLoss opens a shard without a salvage")
-	return reopening{inv.begin(d), shard, int64(lossEpoch), salvage}.run()
+	return reopening{inv.begin(d), shard, int64(lossEpoch), wholeSince, salvage}.run()
 }
 
 // AcceptLoss opens a closed shard without its dropped writes, so the units of the dropped carts are sold again. It fails with
 // Replaying once a replay has written, because half a replay would not balance. After any other error it may have begun.
 func (inv *Inventory) AcceptLoss(d Driver, shard Shard, lossEpoch uint64) error {
-	return reopening{inv.begin(d), shard, int64(lossEpoch), nil}.run()
+	return reopening{inv.begin(d), shard, int64(lossEpoch), nil, nil}.run()
 }
 
 type reopening struct {
 	call
-	shard     Shard
-	lossEpoch int64
-	salvage   Salvage // Nil to accept the loss.
+	shard      Shard
+	lossEpoch  int64
+	wholeSince func(settled uint64) bool
+	salvage    Salvage // Nil to accept the loss.
 }
 
 func (r reopening) run() error { return r.persist(r.attempt) }
 
 func (r reopening) attempt() error {
-	rows := []kv.Op{get(r.shard.key(rowSettled)), get(r.shard.key(rowOpen)), get(r.shard.key(rowReplaying))}
+	rows := []kv.Op{get(r.shard.key(rowSettled)), get(r.shard.key(rowOpen)), get(r.shard.key(rowReplaying)), get(r.shard.key(rowDurable))}
 	result, err := r.exec(Carts, kv.Command{Ops: rows})
 	if err != nil {
 		return err
@@ -90,12 +93,16 @@ func (r reopening) attempt() error {
 		return r.inventory.CheckOpen(r.Driver, r.shard)
 	}
 	stillSettled := kv.Op{Kind: kv.Check, Key: r.shard.key(rowSettled), If: unchanged(settledRow)}
-	if settled < r.lossEpoch && r.salvage != nil {
+	replays := settled < r.lossEpoch && r.salvage != nil
+	if replays && !result.Items[2].Found && bytes.Equal(result.Items[3].Value, durableOn) {
+		replays = !r.wholeSince(uint64(settled))
+	}
+	if replays {
 		if err := r.replay(settled, stillSettled, result.Items[2]); err != nil {
 			return err
 		}
 	}
-	if err := r.settle(stillSettled, settled < r.lossEpoch && r.salvage != nil); err != nil {
+	if err := r.settle(stillSettled, replays); err != nil {
 		return err
 	}
 	notInRepair := holdsLossEpoch(r.shard.key(rowSettled))
@@ -140,7 +147,7 @@ func (r reopening) lastWrites(dropped []DroppedWrite) []kv.Op {
 	last, unsealed := map[string]kv.Op{}, map[CartID]kv.Op{}
 	for _, w := range dropped {
 		row, ours := bytes.CutPrefix(w.Key, prefix)
-		if !ours || slices.Contains([]string{rowOpen, rowSettled, rowReplaying}, string(row)) {
+		if !ours || slices.Contains([]string{rowOpen, rowSettled, rowReplaying, rowDurable}, string(row)) {
 			continue
 		}
 		op := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value}
@@ -176,6 +183,8 @@ func (r reopening) settle(stillSettled kv.Op, replayed bool) error {
 		return err
 	case result.FailedOp == settledOp:
 		return errChanged
+	case result.FailedOp == replayingOp && r.salvage != nil:
+		return errChanged // Another caller has begun a replay, which this one must finish.
 	case result.FailedOp == replayingOp:
 		return failf(Replaying, "some dropped carts of shard %v have been replayed, so the rest must follow; bring its old cell back", r.shard)
 	}

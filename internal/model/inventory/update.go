@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ type change struct {
 
 	likelyNew  bool // Try to write the cart without reading it first.
 	waitRemote bool
+	finishes   bool // It is an order or a cancel, and so waits in a durable shard.
+	takesHeld  bool // It is an order that gives no lines.
 	cancels    bool
 }
 
@@ -30,6 +33,7 @@ type update struct {
 
 	old     *storedCart // Nil if it must be read.
 	guessed bool        // It is from recentHolds, and no attempt has used it.
+	durable bool        // The layout or the shard has said so.
 	credits []credit    // Fetched units, which the next write receives.
 	demand  demand
 	doubt   doubt
@@ -43,7 +47,7 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 	if err != nil {
 		return Cart{}, err
 	}
-	u := update{call: c, change: ch, id: id, shard: shard, demand: demand{fetches: &c.inventory.fetches, shard: shard}}
+	u := update{call: c, change: ch, id: id, shard: shard, durable: c.layout.Durable, demand: demand{fetches: &c.inventory.fetches, shard: shard}}
 	defer u.demand.set(nil)
 	if row := c.inventory.holds.take(id); row != nil {
 		guess, _ := decodeCart(kv.Item{Found: true, Value: row})
@@ -69,10 +73,14 @@ func (u *update) attempt() error {
 		if err != nil {
 			return err
 		}
-		u.old = &found
+		u.old, u.durable = &found, u.durable || found.durable
 	}
 	old := *u.old
 	next, err := u.apply(old.Record)
+	waits := u.waitRemote || u.durable && u.finishes
+	if next.State == Placed && old.State != Placed {
+		next.Waited = waits
+	}
 	value, guessed := next.encode(), u.guessed
 	duplicate := next.State == old.State && bytes.Equal(value, old.encode())
 	switch u.guessed = false; {
@@ -84,21 +92,32 @@ func (u *update) attempt() error {
 	case old.State == 0 && u.isPostdated():
 		return failf(BadRequest, "the id %v is dated more than %v ahead of this machine's clock", u.id, maxIDLead)
 	case err != nil:
-		return err
+		return cmp.Or(u.mayShow(old), err)
+	case u.durable && u.takesHeld && !duplicate:
+		return errNeedsLines
 	}
 	u.answer = Cart{ID: u.id, Record: next, Duplicate: duplicate, Fetched: u.fetched}
 	cancelWaits := u.cancels && old.needsSafeCancel() && !u.layout.NoStandby
 	switch {
 	case !u.answer.Duplicate:
-		return u.write(old, next, value, u.waitRemote || cancelWaits)
-	case u.waitRemote && old.row.Found || cancelWaits:
-		return u.awaitStandby(old)
+		return u.write(old, next, value, waits, waits || cancelWaits)
+	case waits && old.row.Found || cancelWaits:
+		return u.awaitStandby(old, waits)
 	}
-	return nil
+	return u.mayShow(old)
+}
+
+// mayShow precedes an answer that rests on a cart as it was found.
+func (u *update) mayShow(old storedCart) error {
+	err := u.checkShowable(u.shard, u.id, old)
+	if err != nil {
+		u.old, u.doubt = nil, true // The cart may be an order, which no error may seem to deny.
+	}
+	return err
 }
 
 // awaitStandby returns once the shard's standby has a cart that an earlier attempt wrote.
-func (u *update) awaitStandby(old storedCart) error {
+func (u *update) awaitStandby(old storedCart, needsStandby bool) error {
 	u.doubt = true // The change stands, so no error may say that nothing was done.
 	u.old = nil
 	check := kv.Op{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)}
@@ -111,14 +130,14 @@ func (u *update) awaitStandby(old storedCart) error {
 		check.Kind, check.Value = kv.Put, old.encode()
 	}
 	ops := u.shard.whileOpen(check, add(u.shard.key(rowHorizon), 0))
-	return mustHold(u.needingStandby(u.waitRemote).execInShard(u.shard, u.protected(ops...)))
+	return mustHold(u.needingStandby(needsStandby).execInShard(u.shard, u.protected(ops...)))
 }
 
 // write changes the cart and its units in one transaction, which also receives the credits.
-func (u *update) write(old storedCart, next Record, value []byte, waits bool) error {
+func (u *update) write(old storedCart, next Record, value []byte, needsStandby, waits bool) error {
 	assert(old.State == 0 || old.State == Held || old.State == Placed && next.State == Canceled, "a finished cart takes no units")
 	lines := difference(old.Record, next)
-	ops := append(make([]kv.Op, 0, 2+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
+	ops := append(make([]kv.Op, 0, 3+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
 	if old.Sealed {
 		// Every copy of a sealed cart must stay the same, so its cancellation is a row of its own. That row is never deleted, so
 		// the units are freed once. The check fails if a failover has dropped the seal, and perhaps the order with it.
@@ -137,13 +156,17 @@ func (u *update) write(old storedCart, next Record, value []byte, waits bool) er
 	if next.State == Held {
 		ops = append(ops, kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
 	}
+	plainOp := -1
+	if u.finishes && !u.durable && !u.layout.NoStandby {
+		plainOp, ops = len(ops), append(ops, kv.Op{Kind: kv.Check, Key: u.shard.key(rowDurable), If: kv.Condition{Test: kv.IfAbsent}})
+	}
 	firstLine := len(ops)
 	for _, line := range lines {
 		ops = append(ops, take(u.shard.itemKey(line.Item, rowFree), line.Quantity))
 	}
 
 	sent := u.Now()
-	result, err := u.needingStandby(u.waitRemote).execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: waits})
+	result, err := u.needingStandby(needsStandby).execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: waits})
 	if u.doubt.note(err); err != nil {
 		return err
 	}
@@ -161,9 +184,12 @@ func (u *update) write(old storedCart, next Record, value []byte, waits bool) er
 		if err != nil {
 			return err
 		}
-		if u.old = &found; !found.row.Found || found.Sealed {
-			u.old = nil // It may have been archived, or canceled since it was sealed.
+		if u.old = &found; found.State != Held {
+			u.old = nil // It may have been archived, or canceled since it was sealed. And its shard may be durable.
 		}
+		return errChanged
+	case result.FailedOp == plainOp:
+		u.durable = true
 		return errChanged
 	case result.FailedOp < firstLine:
 		u.old = nil

@@ -83,6 +83,7 @@ const (
 	IfOnlyCopy    // Its range is copied to no other cell, so every future standby will begin with this write.
 	IfBelow       // It holds a decimal number that is less than Version; a missing key is 0.
 	IfNoFeed      // Its table records no changes.
+	IfConfirmed   // It is missing, or no failover to a standby can drop its value.
 )
 
 // A Condition must hold for the whole command to take effect.
@@ -238,7 +239,7 @@ func (c *Command) validate(maxKeySize int) error {
 
 func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfNoFeed:
+	case !op.Kind.isForUsers() || op.If.Test > IfConfirmed:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")

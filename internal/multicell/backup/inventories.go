@@ -30,6 +30,10 @@ func (l *Layout) withShardCells() []adminapi.TableSpec {
 func (r *Restore) planInventory(carts adminapi.TableSpec) error {
 	i := indexOf(r.layout.Tables, carts.Name)
 	if i < 0 {
+		if carts.Durable && len(r.layout.Cells) < 2 {
+			r.options.Notice("The fleet has one cell, so the orders of inventory " + inventoryOf(carts).Name + " will not wait for a standby.")
+			carts.Durable = false
+		}
 		r.Creates = append(r.Creates, carts)
 		return nil
 	}

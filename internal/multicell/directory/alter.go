@@ -48,6 +48,9 @@ func (d *draft) checkPlaceable(table fleet.Table) error {
 		}
 	}
 	old, _ := d.Map.Table(table.Name)
+	if err := d.checkMayBeDurable(old, table); err != nil {
+		return err
+	}
 	waived := table.LagLimit == old.LagLimit && d.unwritable(old, d.homes(old)) // See waiveLagLimit.
 	switch homes := d.homes(table); {
 	case len(homes) == 0:

@@ -24,6 +24,8 @@ func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi
 		table := d.tableOfSpec(tableSpec)
 		if existing, exists := d.Map.Table(table.Name); exists && !samePolicy(existing, table) {
 			return progress, spec.ErrExists()
+		} else if err := d.checkMayBeDurable(existing, table); err != nil {
+			return progress, err
 		}
 		if err := d.ensureTable(table); err != nil {
 			return progress, err
@@ -31,6 +33,14 @@ func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi
 		progress = cmp.Or(progress, d.progressOfTable(table.Name))
 	}
 	return progress, nil
+}
+
+// checkMayBeDurable refuses to make an inventory durable if it could then take no order.
+func (d *draft) checkMayBeDurable(old, next fleet.Table) error {
+	if homes := d.homes(next); next.Durable && !old.Durable && len(homes) > 0 && len(d.standbys(next, homes[0])) == 0 {
+		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell could hold a standby of the inventory, so every order would be refused")
+	}
+	return nil
 }
 
 // In a table with fleet.Table.Shards, each cell has some tags of its own. The hash and the routing are as usual. The directory

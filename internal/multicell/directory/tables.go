@@ -139,7 +139,7 @@ func (d *draft) checkTable(table fleet.Table) error {
 }
 
 func samePolicy(a, b fleet.Table) bool {
-	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && a.Shards == b.Shards && a.Keep == b.Keep &&
+	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && a.Shards == b.Shards && a.Keep == b.Keep && a.Durable == b.Durable &&
 		a.Feed.Retention == b.Feed.Retention && a.Home == b.Home && a.WaitRemote == b.WaitRemote && slices.Equal(a.Regions, b.Regions)
 }
 

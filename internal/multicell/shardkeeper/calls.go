@@ -16,6 +16,9 @@ import (
 const (
 	MethodStatus     = "shard-status"
 	MethodAcceptLoss = "accept-loss" // It takes up to AcceptLossTimeout.
+
+	// MethodAwaitSetting returns once the shard is as durable as the Request says, which must be as the keeper's map has it.
+	MethodAwaitSetting = "await-setting"
 )
 
 const (
@@ -31,6 +34,7 @@ type Request struct {
 	Copy      keyspace.TableID  `json:"copy"`
 	Position  keyspace.Position `json:"position"`
 	LossEpoch fleet.Epoch       `json:"loss_epoch"`
+	Durable   bool              `json:"durable,omitempty"` // For MethodAwaitSetting.
 }
 
 // RequestFor returns the Request about a shard as the caller's map has it.
@@ -53,7 +57,22 @@ func (k *Keeper) Methods() actor.Methods {
 			return adminapi.ShardStatus{}, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s has yet to take the shard up", k.config.Cell)
 		})
 	}
-	return actor.Methods{MethodStatus: ofShard((*keptShard).status), MethodAcceptLoss: ofShard((*keptShard).acceptLoss)}
+	return actor.Methods{
+		MethodStatus: ofShard((*keptShard).status), MethodAcceptLoss: ofShard((*keptShard).acceptLoss),
+		MethodAwaitSetting: ofShard((*keptShard).awaitSetting),
+	}
+}
+
+func (s *keptShard) awaitSetting(t *actor.Task, req Request) (adminapi.ShardStatus, error) {
+	status := adminapi.NewShardStatus(s.PlacedShard)
+	if req.Durable != s.isDurable() {
+		return status, s.notReady("news of the change is still on its way")
+	}
+	if err := s.protocol.SetDurable(s.driver(t, actor.Timeout), s.Shard, req.Durable, true); err != nil {
+		return status, s.notReady(err)
+	}
+	status.State = adminapi.ShardOpen
+	return status, nil
 }
 
 func (s *keptShard) notReady(reason any) error {

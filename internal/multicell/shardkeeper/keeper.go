@@ -1,5 +1,5 @@
 // Package shardkeeper does the routine work of inventories' shards. It expires holds, moves finished carts to the archive,
-// and reopens a shard that a failover has closed, once the old cell has given back the dropped carts.
+// makes a shard as durable as its inventory should be, and reopens one that a failover has closed.
 //
 // Every node has a Keeper, which works on the shards whose ranges the node leads. A Keeper stores nothing of its own, and
 // package inventory lets any number of callers take each step at once. So a stale map or a deposed leader does no harm.
@@ -125,9 +125,16 @@ func (k *Keeper) start(t *actor.Task, placed fleet.PlacedShard) *keptShard {
 	s.work = t.Go(func(t *actor.Task) {
 		t.Go(func(t *actor.Task) { s.repeat(t, "expire holds", s.protocol.ExpireHolds) })
 		t.Go(func(t *actor.Task) { s.repeat(t, "archive carts", s.protocol.ArchiveCarts) })
+		t.Go(func(t *actor.Task) { s.repeat(t, "change whether orders wait", s.followSetting) })
 		s.keepOpen(t)
 	})
 	return s
+}
+
+func (s *keptShard) isDurable() bool { return s.keeper.maps.layout(s.Inventory).Durable }
+
+func (s *keptShard) followSetting(d inventory.Driver, shard inventory.Shard) error {
+	return s.protocol.SetDurable(d, shard, s.isDurable(), false)
 }
 
 func (s *keptShard) repeat(t *actor.Task, what string, pass func(inventory.Driver, inventory.Shard) error) {

@@ -26,8 +26,9 @@ func (s *keptShard) knownOpen() bool { return s.openIn == s.Span.LossEpoch }
 func (s *keptShard) keepOpen(t *actor.Task) {
 	for {
 		t.Until(actor.Forever, func() bool { return !s.knownOpen() })
+		tried := s.Span.Revision
 		if s.holdsUp = s.reopen(s.driver(t, replayTimeout), s.PlacedShard); s.holdsUp != nil {
-			t.Sleep(passEvery)
+			t.Until(passEvery, func() bool { return s.Span.Revision != tried })
 		}
 	}
 }
@@ -35,7 +36,8 @@ func (s *keptShard) keepOpen(t *actor.Task) {
 // reopen replays a shard's dropped writes and opens it. The loss epoch and the salvage both come from one map.
 func (s *keptShard) reopen(d TaskDriver, placed fleet.PlacedShard) error {
 	replayed := -1
-	err := s.protocol.Reopen(d, s.Shard, uint64(placed.Span.LossEpoch), func(_ inventory.Driver, settled uint64) ([]inventory.DroppedWrite, error) {
+	wholeSince := func(settled uint64) bool { return placed.Span.WholeSince(max(fleet.Epoch(settled), placed.Inherited)) }
+	err := s.protocol.Reopen(d, s.Shard, uint64(placed.Span.LossEpoch), wholeSince, func(_ inventory.Driver, settled uint64) ([]inventory.DroppedWrite, error) {
 		dropped, err := salvage(d.Task, placed, fleet.Epoch(settled))
 		replayed = len(dropped)
 		return dropped, err
@@ -56,6 +58,8 @@ func salvage(t *actor.Task, placed fleet.PlacedShard, settled fleet.Epoch) (drop
 		return nil, errNeedsRepair
 	} else if old == nil {
 		return nil, nil
+	} else if !old.CutKnown { // The failover may turn out to be whole, and a replay must be finished once it has begun.
+		return nil, fmt.Errorf("%w, but its new home has yet to report what it took over", errSalvageNotReady)
 	}
 	req := fleet.ShardSalvageRequest{Copy: old.Table, Failover: old.Failover, Position: placed.Position()}
 	for {

@@ -215,6 +215,7 @@ type TableSpec struct {
 	// Only the table of an inventory's carts has these. See InventorySpec.
 	Shards        int                `json:"shards,omitempty"`
 	Keep          Millis             `json:"keep_ms,omitempty"`
+	Durable       bool               `json:"durable,omitempty"`
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"`
 }
 

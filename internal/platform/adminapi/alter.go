@@ -20,6 +20,7 @@ type TableChange struct {
 	NoStandby  *bool     `json:"no_standby,omitempty"`
 	LagLimit   *Millis   `json:"lag_limit_ms,omitempty"`
 	WaitRemote *bool     `json:"wait_remote,omitempty"`
+	Durable    *bool     `json:"durable,omitempty"`
 }
 
 // AppliedTo returns a table's spec after the change, or says what is wrong with that in any fleet.
@@ -31,13 +32,16 @@ func (c TableChange) AppliedTo(spec TableSpec) (TableSpec, error) {
 	set(&spec.NoStandby, c.NoStandby)
 	set(&spec.LagLimit, c.LagLimit)
 	set(&spec.WaitRemote, c.WaitRemote)
+	set(&spec.Durable, c.Durable)
 	owner, part, ofInventory := inventory.SplitTableName(spec.Name)
 	switch {
 	case !ofInventory:
 		return spec, spec.Check()
-	case part != inventory.Carts || c != TableChange{Name: c.Name, Feed: c.Feed}:
-		return spec, Errorf(Invalid, "bad_request", "table %s belongs to an inventory, of which only the feed can change", spec.Name).
+	case part != inventory.Carts || c != TableChange{Name: c.Name, Feed: c.Feed, Durable: c.Durable}:
+		return spec, Errorf(Invalid, "bad_request", "table %s belongs to an inventory, of which only the feed and the wait for the standby can change", spec.Name).
 			Advise("See `cellstone inventory alter %s`.", owner)
+	case spec.Durable && spec.NoStandby:
+		return spec, errDurableWithoutStandby()
 	}
 	return spec, checkFeed(spec.Feed)
 }

@@ -14,12 +14,13 @@ var MethodCreateInventory = Declare[InventorySpec, None]("create-inventory", Nee
 
 // An InventorySpec describes an inventory. In a request, zero fields take their defaults.
 type InventorySpec struct {
-	Name      string `json:"name"`
-	Shards    int    `json:"shards"`  // In each cell.
-	Keep      Millis `json:"keep_ms"` // A finished cart stays in its shard for this long.
-	Replicas  int    `json:"replicas"`
-	NoStandby bool   `json:"no_standby"`
-	Feed      Millis `json:"feed_ms,omitempty"` // How long it keeps the changes to its carts. Zero for no feed.
+	Name       string `json:"name"`
+	Shards     int    `json:"shards"`  // In each cell.
+	Keep       Millis `json:"keep_ms"` // A finished cart stays in its shard for this long.
+	Replicas   int    `json:"replicas"`
+	NoStandby  bool   `json:"no_standby"`
+	WaitRemote bool   `json:"wait_remote"`       // It is durable: every order and cancel waits for the standby.
+	Feed       Millis `json:"feed_ms,omitempty"` // How long it keeps the changes to its carts. Zero for no feed.
 
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"` // Only a restore sets it. See fleet.Table.
 }
@@ -50,6 +51,8 @@ func (s InventorySpec) Tables() ([]TableSpec, error) {
 		return nil, Errorf(Invalid, "bad_request", "an inventory has 1 to %d shards in each cell, not %d", inventory.MaxShardsPerCell, s.Shards)
 	case s.Keep < MillisOf(time.Second) || s.Keep > MillisOf(kv.MaxTTL):
 		return nil, Errorf(Invalid, "bad_request", "a shard keeps finished carts for 1s to 100 years, not %d ms", s.Keep)
+	case s.WaitRemote && s.NoStandby:
+		return nil, errDurableWithoutStandby()
 	}
 	table := func(part inventory.Table, lagLimit time.Duration) TableSpec {
 		if s.NoStandby {
@@ -59,15 +62,19 @@ func (s InventorySpec) Tables() ([]TableSpec, error) {
 	}
 	carts := table(inventory.Carts, 0)
 	carts.Shards, carts.Keep, carts.RestoredCells = s.Shards, s.Keep, s.RestoredCells
-	carts.Feed = s.Feed
+	carts.Feed, carts.Durable = s.Feed, s.WaitRemote
 	return []TableSpec{table(inventory.Items, itemsLagLimit), table(inventory.Archive, archiveLagLimit), carts}, cmp.Or(checkReplicas(s.Replicas), checkFeed(s.Feed))
+}
+
+func errDurableWithoutStandby() error {
+	return Errorf(Invalid, "bad_request", "an inventory with no standby cannot make its orders wait for one")
 }
 
 // InventoriesOf returns the inventories that some tables make up.
 func InventoriesOf(tables []TableSpec) (specs []InventorySpec) {
 	for _, t := range tables {
 		if name, part, _ := inventory.SplitTableName(t.Name); part == inventory.Carts {
-			specs = append(specs, InventorySpec{Name: name, Shards: t.Shards, Keep: t.Keep, Replicas: t.Replicas, NoStandby: t.NoStandby, Feed: t.Feed})
+			specs = append(specs, InventorySpec{Name: name, Shards: t.Shards, Keep: t.Keep, Replicas: t.Replicas, NoStandby: t.NoStandby, WaitRemote: t.Durable, Feed: t.Feed})
 		}
 	}
 	return specs

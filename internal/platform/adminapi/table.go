@@ -20,7 +20,7 @@ func (t TableSpec) Check() error {
 			Advise("`cellstone inventory create %s` makes that.", owner)
 	case !tableName.MatchString(t.Name):
 		return errBadName("a table's", t.Name)
-	case t.Shards != 0 || t.Keep != 0 || t.RestoredCells != "":
+	case t.Shards != 0 || t.Keep != 0 || t.Durable || t.RestoredCells != "":
 		return Errorf(Invalid, "bad_request", "only an inventory has shards, and keeps carts")
 	case t.Spans != "" && t.Spans != SpansOwn && t.Spans != SpansShared:
 		return Errorf(Invalid, "bad_request", "a table's spans are %s or %s, not %q", SpansOwn, SpansShared, t.Spans)
@@ -30,7 +30,7 @@ func (t TableSpec) Check() error {
 
 // CheckForLoneCell refuses what only a fleet can do.
 func (t TableSpec) CheckForLoneCell(cellName string) error {
-	if len(t.Regions) > 0 || t.Home != "" || t.LagLimit != 0 || t.WaitRemote {
+	if len(t.Regions) > 0 || t.Home != "" || t.LagLimit != 0 || t.WaitRemote || t.Durable {
 		return Errorf(Invalid, CodeStandsAlone, "cell %s stands alone, so its tables have no regions and no lag limit, and wait for no standby", cellName)
 	}
 	return nil

@@ -128,12 +128,13 @@ type Routes struct {
 	Inventory *Inventory `json:"inventory,omitempty"`
 }
 
-// An Inventory is what a client must know of one. It may gain cells, and nothing else in it ever changes.
+// An Inventory is what a client must know of one. It may gain cells, and only Durable changes besides.
 type Inventory struct {
 	Cells     []string          `json:"cells"`             // Those that have shards.
 	Regions   map[string]string `json:"regions,omitempty"` // By cell.
 	Shards    int               `json:"shards"`            // In each cell.
 	NoStandby bool              `json:"no_standby,omitempty"`
+	Durable   bool              `json:"durable,omitempty"`
 	Restored  bool              `json:"restored,omitempty"`
 }
 

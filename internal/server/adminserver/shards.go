@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,4 +80,39 @@ func (d *Server) reopen(ctx context.Context, req adminapi.ReopenRequest) ([]admi
 	}
 	failure.Code = adminapi.CodeNotReady
 	return nil, failure
+}
+
+// awaitSetting returns once every shard of an inventory is durable, or none is.
+func (d *Server) awaitSetting(ctx context.Context, name string, durable bool) error {
+	ctx, cancel := context.WithTimeout(ctx, createTimeout)
+	defer cancel()
+	var done sync.Map
+	for {
+		obstacle := d.refresh(ctx, actor.Timeout)
+		shards := slices.DeleteFunc(d.knownMap().Shards(), func(s fleet.PlacedShard) bool {
+			_, isDone := done.Load(s.Shard)
+			return s.Inventory != name || isDone
+		})
+		errs := make([]error, len(shards))
+		var asking sync.WaitGroup
+		for i, s := range shards {
+			asking.Go(func() {
+				req := shardkeeper.RequestFor(s)
+				req.Durable = durable
+				if _, errs[i] = callAt[adminapi.ShardStatus](ctx, d, 2*actor.Timeout, shardkeeper.Address(s), shardkeeper.MethodAwaitSetting, req); errs[i] == nil {
+					done.Store(s.Shard, true)
+				}
+			})
+		}
+		asking.Wait()
+		if obstacle = cmp.Or(cmp.Or(errs...), obstacle); obstacle == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return adminapi.Errorf(adminapi.Unknown, "not_finished", "inventory %s has its policy, but not every shard follows that yet: %v", name, obstacle).
+				Advise("Each does as soon as it is open and its standby answers. Run this again to go on waiting.")
+		}
+	}
 }

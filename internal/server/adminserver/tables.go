@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -67,13 +68,21 @@ func (d *Server) createTable(ctx context.Context, spec adminapi.TableSpec) (admi
 }
 
 func (d *Server) createInventory(ctx context.Context, spec adminapi.InventorySpec) (adminapi.None, error) {
-	return d.create(ctx, "inventory "+spec.Name, directory.MethodCreateInventory, spec)
+	if _, err := d.create(ctx, "inventory "+spec.Name, directory.MethodCreateInventory, spec); err != nil || !spec.WaitRemote {
+		return nil, err
+	}
+	return nil, d.awaitSetting(ctx, spec.Name, true)
 }
 
 func (d *Server) alterTable(ctx context.Context, change adminapi.TableChange) (spec adminapi.TableSpec, _ error) {
 	watch := adminapi.TableChange{Name: change.Name}
 	if _, err := d.await(ctx, directory.MethodAlterTable, change, watch, "not_finished", "table "+change.Name+" is being altered"); err != nil {
 		return spec, err
+	}
+	if name, _, ofInventory := inventory.SplitTableName(change.Name); ofInventory && change.Durable != nil {
+		if err := d.awaitSetting(ctx, name, *change.Durable); err != nil {
+			return spec, err
+		}
 	}
 	tables, _ := d.tables(ctx, nil)
 	if i := slices.IndexFunc(tables, func(t adminapi.TableSpec) bool { return t.Name == change.Name }); i >= 0 {

@@ -13,7 +13,10 @@ func describeInventory(table string, layoutOf func(name string) (inventory.Layou
 	if !ok {
 		return nil
 	}
-	described := &wire.Inventory{Cells: layout.Cells, Regions: map[string]string{}, Shards: layout.ShardsPerCell, NoStandby: layout.NoStandby, Restored: layout.Restored}
+	described := &wire.Inventory{
+		Cells: layout.Cells, Regions: map[string]string{}, Shards: layout.ShardsPerCell,
+		NoStandby: layout.NoStandby, Durable: layout.Durable, Restored: layout.Restored,
+	}
 	for _, c := range cells {
 		described.Regions[c.Name] = c.Region
 	}

@@ -194,7 +194,7 @@ func (e *Evaluator) readFeed(cmd *kv.Command) (kv.Result, error) {
 	if err := e.prepareFeed(); err != nil || !e.recordsChanges() {
 		return changefeed.Refusal(), err
 	}
-	return e.feedLogs.Read(cmd)
+	return e.feedLogs.Read(cmd, e.withheldFromFeed())
 }
 
 // feedLogSize has the feed give its space to the table's writes, once those are being refused for the want of it.

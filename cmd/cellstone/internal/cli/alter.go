@@ -66,14 +66,18 @@ func (a *app) dropTableCommand() *cobra.Command {
 
 func (a *app) alterInventoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "alter NAME", Short: "Turn an inventory's change feed on or off", Args: cobra.ExactArgs(1),
-		Example: "  cellstone inventory alter default --feed 24h",
+		Use: "alter NAME", Short: "Change an inventory's feed, or whether it is durable", Args: cobra.ExactArgs(1),
+		Example: "  cellstone inventory alter default --feed 24h\n  cellstone inventory alter default --wait-remote",
 	}
 	var feed adminapi.Millis
+	var durable bool
 	feedFlag(cmd, &feed)
-	cmd.MarkFlagsOneRequired("feed")
+	durableFlag(cmd, &durable)
+	cmd.MarkFlagsOneRequired("feed", "wait-remote")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		carts, err := a.alter(cmd.Context(), adminapi.TableChange{Name: inventory.Carts.Name(args[0]), Feed: &feed})
+		carts, err := a.alter(cmd.Context(), adminapi.TableChange{
+			Name: inventory.Carts.Name(args[0]), Feed: ifGiven(cmd, "feed", feed), Durable: ifGiven(cmd, "wait-remote", durable),
+		})
 		if err != nil {
 			return cannot("alter inventory "+brief(args[0]), err)
 		}

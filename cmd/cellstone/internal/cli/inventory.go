@@ -29,6 +29,7 @@ func (a *app) createInventoryCommand() *cobra.Command {
 	keep := cmd.Flags().Duration("keep", spec.Keep.Duration(), "move a finished cart to the archive after this long")
 	cmd.Flags().IntVar(&spec.Replicas, "replicas", spec.Replicas, "copies of each row in a cell, 3 or 5")
 	cmd.Flags().BoolVar(&spec.NoStandby, "no-standby", false, "never keep a copy in a second cell; losing a cell then loses its orders and its part of the stock")
+	durableFlag(cmd, &spec.WaitRemote)
 	feedFlag(cmd, &spec.Feed)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if spec.Shards <= 0 || *keep <= 0 || spec.Replicas <= 0 {
@@ -44,6 +45,10 @@ func (a *app) createInventoryCommand() *cobra.Command {
 	return cmd
 }
 
+func durableFlag(cmd *cobra.Command, durable *bool) {
+	cmd.Flags().BoolVar(durable, "wait-remote", false, "make it durable: every order and cancel waits for the standby, and shards reopen at once after a failover")
+}
+
 func (a *app) listInventories(ctx context.Context, node contact) error {
 	tables, err := node.Tables(ctx)
 	if err != nil {
@@ -55,6 +60,9 @@ func (a *app) listInventories(ctx context.Context, node contact) error {
 			standby := "yes"
 			if s.NoStandby || node.status.Directory == nil {
 				standby = "no"
+			}
+			if s.WaitRemote {
+				standby += ", and orders wait"
 			}
 			return []any{s.Name, s.Shards, s.Keep, s.Replicas, standby, feedCell(s.Feed)}
 		})

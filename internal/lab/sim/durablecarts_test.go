@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+const cartInFeed Happening = "orders that a feed showed"
+
+// These are the runs of TestCartSeeds with a durable inventory. Whatever any answer or the feed has shown of a finished cart must last.
+func TestDurableCartSeeds(t *testing.T) {
+	leaveToFullRun(t)
+	sweep(t, runDurableCarts, seedsToRun(quickCartSeeds), enoughCartSeeds, Happenings{cartFetched, cartInDoubt, cartShardClosed, cartInFeed})
+}
+
+func runDurableCarts(seed uint64, trace io.Writer) Outcome {
+	return runSale(seed, trace, true, func(s *cartSale, _ *fate) { s.wait(turmoil) })
+}
+
+func (s *cartSale) makeShardsDurable(t *actor.Task) {
+	c := s.newCaller(t, s.cells[0])
+	for _, shard := range s.layout().Shards() {
+		err := c.inv.SetDurable(c.driver(t, patience), shard, true, true)
+		s.must(err == nil, "shard %v did not become durable: %v", shard, err)
+	}
+	s.durableCells = s.layout().Cells
+}
+
+// followFeed reads the inventory's feed from now on, as a warehouse would.
+func (c *cartCaller) followFeed(t *actor.Task) {
+	var follow func(t *actor.Task, part changefeed.Part)
+	follow = func(t *actor.Task, part changefeed.Part) {
+		for ; ; t.Sleep(c.between(0, 300*ms)) {
+			result := c.send(t, inventory.Carts, kv.Command{Ops: []kv.Op{part.Request(changefeed.MaxPageSize)}, Timeout: time.Second})
+			if result.Code != kv.OK {
+				continue
+			}
+			page, err := part.Advance(&result)
+			if err != nil || len(page.Parts) == 0 {
+				return
+			}
+			for _, change := range page.Changes {
+				if id, record, changed, _ := inventory.CartOfChange(change.Key, change.Value); changed {
+					if c.observe(c.carts[id.Random], 0, record); record.State == inventory.Placed {
+						c.note(cartInFeed, nil)
+					}
+				}
+			}
+			part = page.Parts[0]
+			for _, other := range page.Parts[1:] {
+				t.Go(func(t *actor.Task) { follow(t, other) })
+			}
+		}
+	}
+	follow(t, changefeed.Start(kv.Segment{Last: math.MaxUint64}, false)[0])
+}
+
+func (sh *shop) setDurable(durable bool) {
+	sh.insist(directory.MethodAlterTable, adminapi.TableChange{Name: inventory.Carts.Name(shopName), Durable: &durable})
+	sh.wait(5 * time.Second)
+}
+
+func TestStoryADurableShardOpensWithoutItsOldCell(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		placed := []inventory.CartID{sh.sell(1, nil, false)}
+		sh.setDurable(true)
+		canceled, held, dropped := sh.sell(4, nil, false), sh.newID(), sh.newID()
+		placed = append(placed, sh.sell(2, nil, false))
+		sh.gives("")(sh.inv.Cancel(sh.driver(), canceled, false))
+		old := sh.failOverAfter(func() {
+			sh.gives("")(sh.inv.Hold(sh.driver(), held, mugs(5), time.Hour))
+			hasty := shopDriver{sh, sh.now + time.Second}
+			sh.gives(inventory.Unknown)(sh.inv.Place(hasty, dropped, mugs(7), nil, false))
+			sh.gives(inventory.Unavailable)(sh.inv.Cart(shopDriver{sh, sh.now + time.Second}, dropped))
+			sh.mustBe(inventory.Placed, placed...)
+		})
+		sh.mustOpenByItself()
+		sh.mustBe(inventory.Placed, placed...)
+		sh.mustBe(inventory.Canceled, canceled)
+		sh.gives("")(sh.inv.Place(sh.driver(), held, mugs(5), nil, false))
+		sh.mustHaveSold(8)
+
+		old.each((*machine).start) // A replay would now sell the dropped units twice.
+		sh.wait(15 * time.Second)
+		sh.gives(inventory.CartNotFound)(sh.inv.Cart(sh.driver(), dropped))
+	})
+}
+
+func TestStoryAShardThatIsNoLongerDurableWaitsForItsDroppedCarts(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		sh.setDurable(true)
+		sh.setDurable(false)
+		var dropped inventory.CartID
+		old := sh.failOverAfter(func() { dropped = sh.sell(3, nil, false) })
+		sh.mustStay(adminapi.ShardClosed, "once "+old.name+" is back")
+		old.each((*machine).start)
+		sh.mustOpenByItself()
+		sh.mustBe(inventory.Placed, dropped)
+	})
+}
