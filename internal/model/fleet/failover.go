@@ -28,6 +28,9 @@ type Failover struct {
 	Spans   int              `json:"spans"` // Of users' tables.
 	Streams []PromotedStream `json:"streams"`
 
+	// Whole says that each new home was to open only with every acknowledged write that had waited. See Span.WholeSince.
+	Whole bool `json:"whole,omitempty"`
+
 	OrderedBy string `json:"ordered_by,omitempty"` // Who gave the standing order that asked for it, if one did.
 }
 

@@ -18,6 +18,11 @@ type Keeper struct {
 	Added Revision `json:"added"`
 }
 
+// IsLost reports whether an operator has forgotten the keeper's cell. It is then in no cell, and never answers.
+func (k Keeper) IsLost() bool { return k.Cell == "" }
+
+func (k *Keeper) isNamedLike(other Keeper) bool { return k.Table == other.Table }
+
 // A RetiredLog is a keeper's log that no home has read, and that may have acknowledged writes which the span lacks. It is
 // kept until an operator has salvaged it.
 type RetiredLog struct {
@@ -42,17 +47,25 @@ func (s Span) Keepers() (keepers []Keeper) {
 	return keepers
 }
 
-// Logs returns every log that must be kept.
-func (s Span) Logs() []Keeper {
-	logs := s.Keepers()
+// Tails returns the logs that the new home of a failover has yet to show that it has applied.
+func (s Span) Tails() (logs []Keeper) {
 	for _, r := range s.RetiredCopies {
 		logs = append(logs, r.Keepers...)
 	}
+	return logs
+}
+
+// Logs returns every log that must be kept.
+func (s Span) Logs() []Keeper {
+	logs := append(s.Keepers(), s.Tails()...)
 	for _, r := range s.RetiredLogs {
 		logs = append(logs, r.Keeper)
 	}
-	return logs
+	return slices.DeleteFunc(logs, Keeper.IsLost)
 }
+
+// WaitsForStandby reports whether the span refuses writes, because nothing could keep them within its table's lag limit.
+func (s Span) WaitsForStandby() bool { return s.AwaitsStandby && s.Keeper == nil }
 
 // HasLogIn reports whether a cell must keep any log of the span.
 func (s Span) HasLogIn(cell string) bool {

@@ -57,6 +57,9 @@ func (s Span) CheckFollows(old Span) error {
 		{s.Standby != nil && s.Unshared != 0, "a standby of an unshared adoption"},
 		{s.Standby != nil && slices.ContainsFunc(s.RetiredCopies, func(r RetiredCopy) bool { return r.Fallback }), "a fallback beside a standby"},
 		{slices.ContainsFunc(s.Followers(), func(f Follower) bool { return f.Cell == s.Home.Cell }), "a follower in its home's cell"},
+		{slices.ContainsFunc(s.Keepers(), func(k Keeper) bool { return k.Cell == s.Home.Cell || s.System() }), "a keeper in its home's cell, or for jobs"},
+		{!newEpoch && old.Keeper != nil && !slices.ContainsFunc(s.Keepers(), old.Keeper.isNamedLike), "dropped a keeper that may still count"},
+		{newEpoch && (s.OldKeeper != nil || s.Keeper != nil && slices.ContainsFunc(old.Keepers(), s.Keeper.isNamedLike)), "a log of two epochs"},
 	} {
 		if rule.broken {
 			return fmt.Errorf("span %d of table %s, which was %s, would have %s", s.ID, s.Table, old.State(), rule.by)

@@ -48,6 +48,8 @@ type modelCell struct {
 	progress map[keyspace.TableID]time.Duration // Of backfills.
 
 	replicaLimit int
+
+	modelLogs
 }
 
 // addCell starts a cell whose name is its region, a dash and anything. One of the
@@ -59,6 +61,7 @@ func (w *world) addCell(name string, nodes int) *modelCell {
 		w: w, name: name, id: fmt.Sprint(w.rand.Uint32()), region: region, nodes: nodes, digest: mapsync.Empty.Digest, known: new(fleet.Map),
 		renewed: map[string]time.Duration{}, flowed: map[fleet.StreamID]time.Duration{},
 		broken: map[fleet.StreamID]bool{}, progress: map[keyspace.TableID]time.Duration{},
+		modelLogs: newModelLogs(),
 	}
 	w.cells = append(slices.DeleteFunc(w.cells, func(old *modelCell) bool { return old.name == name }), c)
 	w.scheduler.Go(c.keepReporting)
@@ -181,6 +184,7 @@ func (c *modelCell) copyData() {
 				to.progress[f.Table] += hop
 			}
 		}
+		c.copyLogs(s)
 		if c.serves(s) && s.Standby != nil {
 			c.lastAck = c.w.now
 		}
@@ -218,7 +222,7 @@ func (c *modelCell) report() fleet.Report {
 	r := fleet.Report{RenewRequest: fleet.RenewRequest{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes, Run: c.run}
 	r.ReplicaLimit = c.replicaLimit
 	for _, s := range c.known.Spans {
-		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
+		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) && !s.HasLogIn(c.name) {
 			continue
 		}
 		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: !c.rangesCutOff, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
@@ -234,6 +238,7 @@ func (c *modelCell) report() fleet.Report {
 		if c.closed != nil && s.Home.Cell == c.name && s.Standby != nil && c.closed.standbys[s.Standby.Table] {
 			account.WaitsFor, account.Behind, account.Waited = s.Standby.Table, c.closed.hasLost(*s.Standby), c.w.now-c.closed.since
 		}
+		c.reportLogs(s, &account)
 		r.Spans = append(r.Spans, account)
 		for _, f := range s.Followers() {
 			if f.Cell == c.name {

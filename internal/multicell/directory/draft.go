@@ -40,7 +40,7 @@ type draft struct {
 	pace Pace
 	rand *rand.Rand
 
-	jobs bool // See Config.
+	jobs, namesKeepers bool // See Config.
 
 	changed bool
 	events  []event // For the log, once the draft is stored.
@@ -155,7 +155,9 @@ func (d *draft) newCopy(of fleet.Span, cellName string) fleet.Copy {
 		base = fleet.FirstSystemCopy
 	}
 	id := d.draw(uint32(fleet.FirstCopy), func(s fleet.Span, id uint32) bool {
-		return slices.ContainsFunc(s.Copies(), func(c fleet.Copy) bool { return c.Table == base+keyspace.TableID(id) })
+		table := base + keyspace.TableID(id)
+		_, namesLog := logNamed(s.Logs(), table)
+		return namesLog || slices.ContainsFunc(s.Copies(), func(c fleet.Copy) bool { return c.Table == table })
 	})
 	return fleet.Copy{Cell: cellName, Table: base + keyspace.TableID(id)}
 }

@@ -113,16 +113,16 @@ func (d *draft) finishDrops() {
 func (d *draft) removeTable(table fleet.Table) {
 	drop, _ := d.Map.LastDrop(table.Name)
 	drop.Table, drop.Incarnation = table.Name, table.Incarnation
-	var keepers []string
+	var holders []string
 	for _, s := range d.spans(ofTable(table.Name)) {
-		keepers = append(keepers, describeSpan(s).RetiredCopies...)
+		holders = append(holders, describeSpan(s).RetiredCopies...)
 		drop.Incarnation, drop.Epochs = max(drop.Incarnation, s.Incarnation), drop.Epochs+s.Epoch
 		delete(d.Notes, s.ID)
 	}
 	d.Map = d.Map.Merge(&fleet.Map{Drops: []fleet.Drop{drop}})
 	what := "table " + table.Name + " dropped"
-	if len(keepers) > 0 {
-		what += ", with the unsalvaged copies in " + list(keepers)
+	if len(holders) > 0 {
+		what += ", with the unsalvaged copies in " + list(holders)
 	}
 	d.tell(what, fleet.Span{})
 }

@@ -19,13 +19,17 @@ const (
 
 func (c cause) handsOver() bool { return c == byMove || c == byRescue }
 
-// beginEpoch returns a span in its next epoch, with a home and no follower, and forgets what was noted of the last. The caller
-// has retired whichever copies must be kept, and stores the record.
+// beginEpoch returns a span in its next epoch, with a home and no follower or keeper, and forgets what was noted of the last. The caller
+// has retired whichever copies must be kept, and stores the record. Any log that it has left may have writes that the new
+// home lacks, unless that is handed everything.
 func (d *draft) beginEpoch(s fleet.Span, why cause, home fleet.Copy) fleet.Span {
 	d.Notes[s.ID] = note{Origin: d.originAfter(s, home.Cell), Began: d.reading()}
+	if !why.handsOver() {
+		s = withRetiredLogs(s, s.Keepers(), s.Epoch)
+	}
 	s.Epoch, s.Began, s.Home = s.Epoch+1, d.wall, home
 	s.Phase, s.HomeBehind = fleet.Serving, false
-	s.Standby, s.Incoming = nil, nil
+	s.Standby, s.Incoming, s.Keeper, s.OldKeeper = nil, nil, nil, nil
 	if why.handsOver() {
 		s.Handover = s.Revision
 	} else {

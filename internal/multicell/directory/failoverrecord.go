@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,9 +17,10 @@ import (
 // the status and the event log. Those three have no other source for the figures.
 
 // recordFailover adds the record of a promotion to the draft that makes it. The cell is Failed already.
-func (d *draft) recordFailover(cellName, orderedBy string, promoted []fleet.Span, streams []adminapi.StreamStatus) fleet.FailoverID {
+func (d *draft) recordFailover(cellName, orderedBy string, a assessment) fleet.FailoverID {
+	promoted := a.promoted
 	c, _ := d.Map.Cell(cellName)
-	f := fleet.Failover{Cell: cellName, Outage: c.Outage, Number: 1, Time: d.wall, Spans: len(fleet.OfUsers(promoted)), OrderedBy: orderedBy}
+	f := fleet.Failover{Cell: cellName, Outage: c.Outage, Number: 1, Time: d.wall, Spans: len(fleet.OfUsers(promoted)), OrderedBy: orderedBy, Whole: a.isWhole()}
 
 	// Within an era, a span is promoted from a given revision only once.
 	unique := fmt.Sprint(d.Map.Era, " ", promoted[0].ID, " ", promoted[0].Revision)
@@ -28,7 +30,7 @@ func (d *draft) recordFailover(cellName, orderedBy string, promoted []fleet.Span
 		f.Outage = earlier.Outage // Greater than c.Outage only after a restore. The merge would drop a lesser one.
 		f.Number = earlier.Number + 1
 	}
-	for _, s := range streams {
+	for _, s := range a.Streams {
 		f.Streams = append(f.Streams, fleet.PromotedStream{
 			Standby: s.Standby, Spans: s.Spans, State: s.State, Bytes: s.Bytes,
 			CutOff: kv.TimestampOf(s.CutOff), Lag: durationOf(s.Lag), PossibleLoss: durationOf(s.Loss),
@@ -46,8 +48,9 @@ func reportFailovers(m *fleet.Map, cellName string) adminapi.Failover {
 		report.Streams = append(report.Streams, record.Streams...)
 	}
 	report.Loss = greatestLoss(report.Streams)
+	report.Whole = !slices.ContainsFunc(report.Records, func(r adminapi.FailoverRecord) bool { return !r.Whole })
 	failovers := m.FailoversToReport(cellName)
-	report.AwaitStandby = tablesOf(m.Spans, func(s fleet.Span) bool { return s.AwaitsStandby && s.HasRetiredCopyOf(failovers) })
+	report.AwaitStandby = tablesOf(m.Spans, func(s fleet.Span) bool { return s.WaitsForStandby() && s.HasRetiredCopyOf(failovers) })
 	return report
 }
 
@@ -56,7 +59,7 @@ func DescribeFailovers(failovers []fleet.Failover) (records []adminapi.FailoverR
 	for _, f := range failovers {
 		record := adminapi.FailoverRecord{
 			ID: fmt.Sprintf("%016x", uint64(f.ID)), Cell: f.Cell, Time: timeOf(f.Time), Spans: f.Spans,
-			Streams: []adminapi.StreamStatus{}, OrderedBy: f.OrderedBy,
+			Streams: []adminapi.StreamStatus{}, OrderedBy: f.OrderedBy, Whole: f.Whole,
 		}
 		for _, s := range f.Streams {
 			record.Streams = append(record.Streams, adminapi.StreamStatus{

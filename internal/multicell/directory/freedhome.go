@@ -90,7 +90,8 @@ func (d *draft) finishReinstatement(s fleet.Span) {
 	}
 	later := s.RetiredCopies[i]
 	s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
-	s.Epoch = later.Epoch
+	s = withRetiredLogs(s, s.Keepers(), s.Epoch)
+	s.Epoch, s.Keeper, s.OldKeeper = later.Epoch, nil, nil
 	d.put(d.beginEpoch(s, byReinstatement, later.Copy), "given back to its later home")
 }
 

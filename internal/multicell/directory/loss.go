@@ -128,6 +128,8 @@ type assessment struct {
 	unaudited []fleet.SpanID // See awaitAudits.
 
 	gapped, unverified []fleet.SpanID // Those for whose sake a stream says so.
+
+	logFaults map[fleet.SpanID]logFault
 }
 
 // assess checks a failover against its terms, given fresh word from the standbys.
@@ -157,6 +159,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		return a, err
 	}
 	a.noteUnverified(func(s fleet.Span) (sighting, bool) { return sightings[s.Standby.Cell], true })
+	a.noteLogFaults(sightings)
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }
@@ -200,6 +203,8 @@ func (d *draft) obstacle(s fleet.Span, t terms, sightings map[string]sighting) *
 	case d.mayHaveRival(s.Home.Cell):
 		return adminapi.Errorf(adminapi.Refused, CodeUnconfirmed, "this directory took the place of another, which may still be "+
 			"renewing leases in %s; if that directory or the cell is gone for good, run `%s`", s.Home.Cell, fleet.VouchCommand(s.Home.Cell))
+	case s.Standby != nil:
+		return logObstacle(s, t, sightings)
 	}
 	return nil
 }
@@ -256,6 +261,15 @@ func describeSpan(s fleet.Span) adminapi.SpanStatus {
 		if !s.Outgoing(r) { // Nothing says that such a copy holds dropped writes.
 			status.RetiredCopies = append(status.RetiredCopies, r.Cell)
 		}
+	}
+	for _, r := range s.RetiredLogs {
+		status.RetiredCopies = append(status.RetiredCopies, r.Cell)
+	}
+	if s.Keeper != nil {
+		status.Keeper = s.Keeper.Cell
+	}
+	if s.OldKeeper != nil {
+		status.OldKeeper = s.OldKeeper.Cell
 	}
 	return status
 }

@@ -20,6 +20,7 @@ func (d *draft) plan() {
 	d.each(d.settleReplaced)
 	d.each(d.noteBackfillWork)
 	d.each(d.advance)
+	d.each(d.keepers().tend)
 	d.outrankPredecessor()
 	d.pinShards()
 	d.finishDrops()
@@ -133,7 +134,11 @@ func (d *draft) advanceSteady(s fleet.Span) {
 			d.beginRescue(s)
 		}
 	case d.opensUnasked(s):
-		d.adoptHome(s, d.Notes[s.ID].OthersStopped, "adopted as it is, because its standby was failed over")
+		lost := "standby"
+		if d.keepers().outlived(s) {
+			lost = "keeper"
+		}
+		d.adoptHome(s, d.Notes[s.ID].OthersStopped, "adopted as it is, because its "+lost+" was failed over")
 	case s.Incoming != nil && d.hopeless(s):
 		d.giveUp(s)
 	case d.Notes[s.ID].To != "":
@@ -164,10 +169,13 @@ func withDoubtedCuts(s fleet.Span) fleet.Span {
 
 // recordCuts writes down where a new home's history parts from each old home's.
 func (d *draft) recordCuts(s fleet.Span) {
-	cuts, news := d.account(s, s.Home.Cell).Cuts, false
+	home, news := d.account(s, s.Home.Cell), false
+	if len(s.Tails()) > 0 && !home.Enacted { // Only a home that is open proves that it has what the logs have.
+		return
+	}
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
-		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
+		if cut, reported := home.Cuts[r.Epoch]; reported && !r.CutKnown {
 			if r.Uncertain { // The new home was promoted without an audit.
 				cut = fleet.Cut{Uncertain: true}
 			}
@@ -178,7 +186,12 @@ func (d *draft) recordCuts(s fleet.Span) {
 			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan
 			s.RetiredCopies[i].StreamedTo = cut.Streamed
 			s.RetiredCopies[i].CutKnown, news = true, true
-			s.NoteCut(s.RetiredCopies[i])
+			if s.RetiredCopies[i].Keepers = nil; cut.Uncertain || d.closed(s) {
+				s = withRetiredLogs(s, r.Keepers, r.Epoch)
+			}
+			if !d.lostPromotion(s) {
+				s.NoteCut(s.RetiredCopies[i])
+			}
 		}
 	}
 	if news {

@@ -118,8 +118,9 @@ func (d *draft) obtain(permit failoverpolicy.Permit, before failoverpolicy.Facts
 	return nil
 }
 
-// noteOrdered records that no operator has written off the standbys in a cell.
+// noteOrdered records that no operator has written off the standbys and keepers in a cell.
 func (d *draft) noteOrdered(cellName string) {
+	d.keepers().writeOff(cellName, false)
 	for _, s := range d.spans(standingByIn(cellName)) {
 		d.amend(s, func(n *note) { n.ByOrder = n.Condemned })
 	}

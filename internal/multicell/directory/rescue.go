@@ -56,9 +56,9 @@ func (d *draft) standbyIsOlder(s fleet.Span) bool {
 	return d.account(s, s.Standby.Cell).Enacted && d.lastChange(s, s.Standby.Copy) < min(d.Notes[s.ID].HomeChange, d.lastChange(s, s.Home))
 }
 
-// awaitedKeeper returns a cell that may keep jobs which a span's home has lost, and has yet to say so, or "". A silent one may
+// awaitedHolder returns a cell that may keep jobs which a span's home has lost, and has yet to say so, or "". A silent one may
 // be about to return, so it counts until an operator has retired it.
-func (d *draft) awaitedKeeper(s fleet.Span) string {
+func (d *draft) awaitedHolder(s fleet.Span) string {
 	if !d.lostPromotion(s) && !d.belowMark(s) {
 		return ""
 	}
@@ -70,10 +70,10 @@ func (d *draft) awaitedKeeper(s fleet.Span) string {
 	return ""
 }
 
-func (d *draft) errAwaitsKeeper(keeper, home string) error {
-	c, _ := d.Map.Cell(keeper)
-	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s may have accepted jobs that %s has lost, and has yet to report them", keeper, home).
-		Advise("Wait for %s. To give those jobs up, stop its nodes, run `%s`, and then this again.", keeper, fleet.RetireCommand(c))
+func (d *draft) errAwaitsHolder(holder, home string) error {
+	c, _ := d.Map.Cell(holder)
+	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s may have accepted jobs that %s has lost, and has yet to report them", holder, home).
+		Advise("Wait for %s. To give those jobs up, stop its nodes, run `%s`, and then this again.", holder, fleet.RetireCommand(c))
 }
 
 // rescuer returns the copy that can take over a span that is frozen for a rescue. Both cells have then enacted the freeze.

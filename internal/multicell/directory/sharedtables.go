@@ -104,6 +104,9 @@ func (d *draft) createSharedTable(table fleet.Table) error {
 	if table.Home != "" || table.WaitRemote {
 		policy += fmt.Sprint(" home ", table.Home, " waits ", table.WaitRemote)
 	}
+	if table.Keeper {
+		policy += " keeper"
+	}
 	group.Name = sharedtable.GroupName(uint32(xxhash.Sum64String(policy)))
 	if err := d.ensureTable(group); err != nil {
 		return err

@@ -56,7 +56,7 @@ func (s *story) Enabled(_ context.Context, level slog.Level) bool {
 func (s *story) Handle(_ context.Context, r slog.Record) error {
 	line := fmt.Sprintf("%4.1fs %s", (s.now - s.began).Seconds(), r.Message)
 	for attr := range r.Attrs {
-		if text := attr.Value.String(); text != "" && slices.Contains([]string{"epoch", "home", "standby", "incoming"}, attr.Key) {
+		if text := attr.Value.String(); text != "" && slices.Contains([]string{"epoch", "home", "standby", "incoming", "keeper", "old_keeper"}, attr.Key) {
 			line += " " + attr.Key + "=" + text
 		}
 	}

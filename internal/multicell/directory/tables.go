@@ -113,7 +113,10 @@ func (d *draft) checkTable(table fleet.Table) error {
 	if table.LagLimit < 0 || table.LagLimit > 0 && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a lag limit is above zero, and is for a table with standbys")
 	}
-	if table.WaitRemote && table.NoStandby {
+	if table.Keeper && !d.namesKeepers {
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "this build has no keepers")
+	}
+	if (table.WaitRemote || table.Keeper) && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a table with no standby cannot make its writes wait for one")
 	}
 	if table.Home != "" && len(table.Regions) > 0 && !slices.Contains(table.Regions, table.Home) {
@@ -140,7 +143,7 @@ func (d *draft) checkTable(table fleet.Table) error {
 
 func samePolicy(a, b fleet.Table) bool {
 	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && a.Shards == b.Shards && a.Keep == b.Keep && a.Durable == b.Durable &&
-		a.Feed.Retention == b.Feed.Retention && a.Home == b.Home && a.WaitRemote == b.WaitRemote && slices.Equal(a.Regions, b.Regions)
+		a.Feed.Retention == b.Feed.Retention && a.Home == b.Home && a.WaitRemote == b.WaitRemote && a.Keeper == b.Keeper && slices.Equal(a.Regions, b.Regions)
 }
 
 // layOut gives each home a share by its size, in one span for each of its standbys.

@@ -11,7 +11,7 @@ func (d *draft) tableOfSpec(spec adminapi.TableSpec) fleet.Table {
 	return fleet.Table{
 		Name: spec.Name, Replicas: spec.Replicas, Regions: spec.Regions, NoStandby: spec.NoStandby, LagLimit: spec.LagLimit.Duration(),
 		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells, OwnSpans: spec.Spans == adminapi.SpansOwn,
-		Feed: spec.FeedAfter(changefeed.Settings{}, d.wall), Home: spec.Home, WaitRemote: spec.WaitRemote, Durable: spec.Durable,
+		Feed: spec.FeedAfter(changefeed.Settings{}, d.wall), Home: spec.Home, WaitRemote: spec.WaitRemote, Durable: spec.Durable, Keeper: spec.Keeper,
 	}
 }
 
@@ -20,7 +20,7 @@ func SpecOf(t fleet.Table) adminapi.TableSpec {
 	spec := adminapi.TableSpec{
 		Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: adminapi.MillisOf(t.LagLimit),
 		Shards: t.Shards, Keep: adminapi.MillisOf(t.Keep), RestoredCells: t.RestoredCells, Feed: adminapi.MillisOf(t.Feed.Retention),
-		Home: t.Home, WaitRemote: t.WaitRemote, Durable: t.Durable,
+		Home: t.Home, WaitRemote: t.WaitRemote, Durable: t.Durable, Keeper: t.Keeper,
 	}
 	if t.OwnSpans {
 		spec.Spans = adminapi.SpansOwn

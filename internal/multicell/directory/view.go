@@ -1,11 +1,13 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
@@ -31,12 +33,14 @@ type view struct {
 
 	known   map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
 	written shardWrites
+
+	logsWorked map[keyspace.TableID]time.Duration // When each keeper's log was new, or was last verified and had room.
 }
 
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		known: map[string]*fleet.Map{}, written: shardWrites{},
+		known: map[string]*fleet.Map{}, written: shardWrites{}, logsWorked: map[keyspace.TableID]time.Duration{},
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
@@ -128,6 +132,11 @@ func (v *view) observe(r fleet.Report) {
 		if last := v.cells[r.Cell].spans[span.Span]; last.Revision > span.Revision || last.Revision == span.Revision && last.Drained {
 			next.spans[span.Span] = last
 		}
+		for _, log := range span.Logs {
+			if log.Verified && !log.Full {
+				v.logsWorked[log.Log] = v.now
+			}
+		}
 	}
 	v.cells[r.Cell] = next
 }
@@ -138,7 +147,12 @@ func (v *view) follow(before, after *fleet.Map) {
 	for _, s := range before.Spans {
 		old[s.ID] = s
 	}
+	worked := map[keyspace.TableID]time.Duration{}
+	defer func() { v.logsWorked = worked }()
 	for _, s := range after.Spans {
+		if s.Keeper != nil {
+			worked[s.Keeper.Table] = cmp.Or(v.logsWorked[s.Keeper.Table], v.now)
+		}
 		if was := old[s.ID]; was.Revision != s.Revision {
 			v.revised[s.ID] = v.now
 			if s.Standby != nil && (was.Standby == nil || *was.Standby != *s.Standby) {

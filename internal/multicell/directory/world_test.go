@@ -43,6 +43,7 @@ type world struct {
 
 	cells     []*modelCell
 	jobs      bool
+	keepers   bool
 	unchecked bool // A benchmark has no time for the invariants.
 }
 
@@ -64,7 +65,10 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *actor.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Voters: w.describeVoters, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs})
+		d, err := Open(t, Config{
+			Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil },
+			Voters: w.describeVoters, Headroom: w.describeHeadroom, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs, Keepers: w.keepers,
+		})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return
@@ -76,6 +80,14 @@ func (w *world) elect() {
 
 func (w *world) describeVoters(done func([]Voter)) {
 	done(append([]Voter{{Boot: w.boot}}, w.voters...))
+}
+
+func (w *world) describeHeadroom(done func([]adminapi.Forecast)) {
+	var forecasts []adminapi.Forecast
+	for _, c := range w.cells {
+		forecasts = append(forecasts, adminapi.Forecast{Lost: c.name})
+	}
+	done(forecasts)
 }
 
 // halt ends the leader. What it has sent still arrives.
@@ -128,7 +140,12 @@ func (w *world) until(limit time.Duration, condition func() bool) bool {
 }
 
 func (w *world) settled() bool {
-	return w.current != nil && newDraft(w.current.record.Value, w.current.view, w.current.cfg.Pace, nil).unsettled() == ""
+	if w.current == nil {
+		return false
+	}
+	d := newDraft(w.current.record.Value, w.current.view, w.current.cfg.Pace, nil)
+	d.namesKeepers = w.keepers
+	return d.unsettled() == ""
 }
 
 func (w *world) cell(name string) *modelCell {
@@ -245,7 +262,7 @@ func (w *world) checkSpan(table fleet.Table, s fleet.Span, streams map[[2]string
 			w.failf("table %s has a copy in %s", table.Name, c.Cell)
 		}
 	}
-	if slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == s.Home.Cell }) || table.NoStandby && s.Standby != nil {
+	if slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == s.Home.Cell }) || table.NoStandby && table.Revision == 0 && s.Standby != nil {
 		w.failf("a follower is out of place: %+v", describeSpan(s))
 	}
 	if s.Standby == nil {

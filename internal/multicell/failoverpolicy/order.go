@@ -164,7 +164,7 @@ func (o *Order) permit(f Facts, plan adminapi.Failover) (*Order, error) {
 	}
 	for _, s := range plan.LeftBehind {
 		if !wantsNoStandby(f.Map, s.Table) {
-			return nil, hold(CodeNoStandby, "span %d of table %s has no standby that answers", s.ID, s.Table)
+			return nil, hold(CodeNoStandby, "span %d of table %s has no standby that answers, or a keeper that cannot be read", s.ID, s.Table)
 		}
 	}
 	c, _ := f.Map.Cell(plan.Cell)

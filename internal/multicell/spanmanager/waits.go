@@ -40,8 +40,8 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 			continue
 		}
 		wait, closed := waitOfHome(e.fleet, s, d.closure, lostWrites)
-		if !closed {
-			wait, closed = waitForLog(s, d)
+		if i := slices.IndexFunc(s.Tails(), func(k fleet.Keeper) bool { return k.Table == d.report.AwaitsTail }); i >= 0 {
+			wait, closed = waitForTail(s.Home.Cell, s.Tails()[i].Cell), true
 		}
 		if !closed {
 			continue
@@ -106,7 +106,7 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 				"a silent cell has really stopped, run `cellstone cell adopt %[1]s --others-stopped`", s.Home.Cell)}, true
 	}
 	if kept := s.KeptJobCopies(closure.Incomplete); len(kept) > 0 && (closure.Incomplete || closure.BelowMark) {
-		return waitForKeeper(m, s.Home.Cell, kept[0].Cell), true
+		return waitForJobs(m, s.Home.Cell, kept[0].Cell), true
 	}
 	if closure.Incomplete {
 		cause, lacks := "failover", "writes that the old home has"
@@ -118,6 +118,9 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 		}
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to before a %s made it the home, and may lack %s; %s", s.Home.Cell, cause, lacks, adviseAdoption(s.Home.Cell))}, true
+	}
+	if i := slices.IndexFunc(s.Keepers(), func(k fleet.Keeper) bool { return k.Table == closure.Follower }); i >= 0 {
+		return waitForLog(m, s, s.Keepers()[i], closure.Behind || closure.BelowMark), true
 	}
 	followers := s.Followers()
 	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })
@@ -162,37 +165,45 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 		home, follower, commandsToDoWithout(m, follower))}, true
 }
 
-// waitForLog is waitOfHome for a home that a fleet.Keeper keeps closed.
-func waitForLog(s fleet.Span, d *duty) (_ fleet.Wait, closed bool) {
-	for _, k := range s.Logs() {
-		switch {
-		case k.Table == d.report.AwaitsTail:
-			return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
-				"%s is taking over, and waits for the last writes from their keeper in %s; bring %[2]s back if it is down, "+
-					"or run `cellstone cell adopt %[1]s` to go on without those writes", s.Home.Cell, k.Cell)}, true
-		case k.Table == d.closure.Follower && d.closure.Behind:
-			return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
-				"%s has gone back to older data, and its keeper in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+
-					"to go on with those, or `cellstone cell adopt %[1]s` to go on from the older copy", s.Home.Cell, k.Cell)}, true
-		case k.Table == d.closure.Follower:
-			return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
-				"ranges of %s have restarted or are new, and wait for their keeper in %s to confirm that they lack nothing; "+
-					"if %[2]s is down and these disks were not restored, run `cellstone cell adopt %[1]s --not-restored`", s.Home.Cell, k.Cell)}, true
-		}
-	}
-	return fleet.Wait{}, false
-}
-
-// waitForKeeper is for a home that has gone back, and whose jobs may be in a retired copy.
-func waitForKeeper(m *fleet.Map, home, keeper string) fleet.Wait {
-	c, _ := m.Cell(keeper)
+// waitForJobs is for a home that has gone back, and whose jobs may be in a retired copy.
+func waitForJobs(m *fleet.Map, home, holder string) fleet.Wait {
+	c, _ := m.Cell(holder)
 	without := "to give them up, first run `" + fleet.RetireCommand(c) + "`"
 	if c.Retired {
-		without = keeper + " is retired, so until it has reported again, that gives them up"
+		without = holder + " is retired, so until it has reported again, that gives them up"
 	}
 	return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 		"%s has gone back to older data, and may lack accepted jobs that %s still has; bring %[2]s back if it is down, "+
-			"and then run `cellstone cell adopt %[1]s`, which takes the jobs from the later copy; %[3]s", home, keeper, without)}
+			"and then run `cellstone cell adopt %[1]s`, which takes the jobs from the later copy; %[3]s", home, holder, without)}
+}
+
+// waitForLog is for a home that a keeper's log keeps closed.
+func waitForLog(m *fleet.Map, s fleet.Span, k fleet.Keeper, wentBack bool) fleet.Wait {
+	home := s.Home.Cell
+	switch c, _ := m.Cell(k.Cell); {
+	case wentBack && s.Standby != nil && !k.IsLost():
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and its keeper in %s may have writes that it lacks; run `cellstone cell failover %[1]s` "+
+				"to go on from the standby and the keeper, or `cellstone cell adopt %[1]s` to go on from the older copy", home, k.Cell)}
+	case wentBack:
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and may lack writes that its keeper has; %s", home, adviseAdoption(home))}
+	case k.IsLost() || c.Duty == fleet.Failed:
+		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+			"ranges of %s have restarted, and the keeper that could confirm that they lack nothing has been given up; "+
+				"run `cellstone cell adopt %[1]s` to go on without it", home)}
+	}
+	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+		"ranges of %s have restarted or are new, and wait for their keeper in %s to confirm that they lack nothing; "+
+			"if %[2]s is lost, run %s, or if it will return and these disks were not restored, `cellstone cell adopt %[1]s --not-restored`",
+		home, k.Cell, commandsToDoWithout(m, k.Cell))}
+}
+
+// waitForTail is for the new home of a failover that has yet to apply a keeper's log.
+func waitForTail(home, keeper string) fleet.Wait {
+	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+		"%s has been promoted, and waits for the last writes from its keeper in %s; if that is lost, "+
+			"run `cellstone cell adopt %[1]s`, which may drop writes that waited", home, keeper)}
 }
 
 func adviseAdoption(home string) string {

@@ -205,6 +205,7 @@ type TableSpec struct {
 
 	Home       string `json:"home,omitempty"`        // The region of its homes. Empty for any.
 	WaitRemote bool   `json:"wait_remote,omitempty"` // Every write waits for the standby.
+	Keeper     bool   `json:"keeper,omitempty"`      // Only some writes wait, and they may count on a keeper too.
 
 	// Spans is SpansOwn or SpansShared. If it is empty, the directory chooses.
 	Spans string `json:"spans,omitempty"`

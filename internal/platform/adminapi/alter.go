@@ -21,6 +21,7 @@ type TableChange struct {
 	LagLimit   *Millis   `json:"lag_limit_ms,omitempty"`
 	WaitRemote *bool     `json:"wait_remote,omitempty"`
 	Durable    *bool     `json:"durable,omitempty"`
+	Keeper     *bool     `json:"keeper,omitempty"`
 }
 
 // AppliedTo returns a table's spec after the change, or says what is wrong with that in any fleet.
@@ -33,6 +34,7 @@ func (c TableChange) AppliedTo(spec TableSpec) (TableSpec, error) {
 	set(&spec.LagLimit, c.LagLimit)
 	set(&spec.WaitRemote, c.WaitRemote)
 	set(&spec.Durable, c.Durable)
+	set(&spec.Keeper, c.Keeper)
 	owner, part, ofInventory := inventory.SplitTableName(spec.Name)
 	switch {
 	case !ofInventory:

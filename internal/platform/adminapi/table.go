@@ -30,7 +30,7 @@ func (t TableSpec) Check() error {
 
 // CheckForLoneCell refuses what only a fleet can do.
 func (t TableSpec) CheckForLoneCell(cellName string) error {
-	if len(t.Regions) > 0 || t.Home != "" || t.LagLimit != 0 || t.WaitRemote || t.Durable {
+	if len(t.Regions) > 0 || t.Home != "" || t.LagLimit != 0 || t.WaitRemote || t.Durable || t.Keeper {
 		return Errorf(Invalid, CodeStandsAlone, "cell %s stands alone, so its tables have no regions and no lag limit, and wait for no standby", cellName)
 	}
 	return nil

@@ -104,6 +104,11 @@ func (d *Server) retiredCopies(ctx context.Context, m *fleet.Map, cellName strin
 				spans, retiredCopies = append(spans, s), append(retiredCopies, adminapi.NameRetiredCopy(s, r))
 			}
 		}
+		for _, r := range s.RetiredLogs {
+			if r.Cell == cellName {
+				spans, retiredCopies = append(spans, s), append(retiredCopies, adminapi.NameRetiredLog(s, r))
+			}
+		}
 	}
 	if len(spans) > 0 {
 		err = d.retire(ctx, cellName, m, spans)
@@ -147,7 +152,8 @@ func (d *Server) compareFollowers(ctx context.Context, m *fleet.Map, cellName st
 
 func hasRetiredCopyIn(m *fleet.Map, cellName string) bool {
 	return slices.ContainsFunc(m.Spans, func(s fleet.Span) bool {
-		return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Cell == cellName })
+		return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Cell == cellName }) ||
+			slices.ContainsFunc(s.RetiredLogs, func(r fleet.RetiredLog) bool { return r.Cell == cellName })
 	})
 }
 

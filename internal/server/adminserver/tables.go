@@ -34,7 +34,11 @@ func (d *Server) spans(ctx context.Context, _ adminapi.None) ([]adminapi.SpanSta
 	if err != nil {
 		return nil, err
 	}
-	return directory.DescribeSpans(fleet.OfUsers(m.Spans)), nil
+	var o directory.Overview // Without it, the sizes of the logs are left out.
+	if slices.ContainsFunc(m.Spans, func(s fleet.Span) bool { return len(s.Logs()) > 0 }) {
+		o, _ = call[directory.Overview](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
+	}
+	return o.DescribeSpans(m), nil
 }
 
 func (d *Server) tables(ctx context.Context, _ adminapi.None) ([]adminapi.TableSpec, error) {

@@ -2,4 +2,5 @@
 
 package node
 
-const namesKeepers = true
+// NamesKeepers opens the gate of directory.Config.Keepers.
+const NamesKeepers = true

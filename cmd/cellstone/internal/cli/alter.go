@@ -26,7 +26,7 @@ status says that the fleet has settled. Give "any" to lift --regions or --home.`
 	}
 	var spec adminapi.TableSpec
 	policyFlags(cmd, &spec, 0)
-	cmd.MarkFlagsOneRequired("replicas", "regions", "home", "no-standby", "lag-limit", "wait-remote", "feed")
+	cmd.MarkFlagsOneRequired("replicas", "regions", "home", "no-standby", "lag-limit", "wait-remote", "keeper", "feed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if slices.Equal(spec.Regions, []string{anyRegion}) {
 			spec.Regions = []string{}
@@ -38,7 +38,7 @@ status says that the fleet has settled. Give "any" to lift --regions or --home.`
 			Name: args[0], Replicas: ifGiven(cmd, "replicas", spec.Replicas), Feed: ifGiven(cmd, "feed", spec.Feed),
 			Regions: ifGiven(cmd, "regions", spec.Regions), Home: ifGiven(cmd, "home", spec.Home),
 			NoStandby: ifGiven(cmd, "no-standby", spec.NoStandby), LagLimit: ifGiven(cmd, "lag-limit", spec.LagLimit),
-			WaitRemote: ifGiven(cmd, "wait-remote", spec.WaitRemote),
+			WaitRemote: ifGiven(cmd, "wait-remote", spec.WaitRemote), Keeper: ifGiven(cmd, "keeper", spec.Keeper),
 		})
 		if err != nil {
 			return cannot("alter table "+brief(args[0]), err)

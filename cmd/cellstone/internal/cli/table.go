@@ -14,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/server/node"
 )
 
 // fleetTableTimeout outlasts the minute for which a node waits for a fleet's new table, so that the node's own answer
@@ -53,6 +54,8 @@ func policyFlags(cmd *cobra.Command, spec *adminapi.TableSpec, replicas int) {
 	flags.BoolVar(&spec.NoStandby, "no-standby", false, "keep no copy in a second cell; losing a cell then loses its part of the table")
 	flags.Var((*millisFlag)(&spec.LagLimit), "lag-limit", "slow writes as the standby's lag nears this, and refuse them beyond it; 0 is no limit")
 	flags.BoolVar(&spec.WaitRemote, "wait-remote", false, "acknowledge every write only once the standby has it")
+	flags.BoolVar(&spec.Keeper, "keeper", false, "log the latest writes in a third cell, so that those which wait outlast a lost standby; --wait-remote implies it")
+	flags.Lookup("keeper").Hidden = !node.NamesKeepers
 	feedFlag(cmd, &spec.Feed)
 }
 
@@ -97,6 +100,8 @@ func policyRow(t adminapi.TableSpec) []any {
 	}
 	if t.WaitRemote {
 		standby += ", and writes wait"
+	} else if t.Keeper {
+		standby += ", and a keeper"
 	}
 	regions := cmp.Or(strings.Join(t.Regions, ","), anyRegion)
 	if t.Home != "" {
@@ -167,6 +172,12 @@ func writeSpans(w io.Writer, spans []adminapi.SpanStatus) {
 		state := s.Phase
 		if s.Incoming != "" {
 			state += ", backfilling " + s.Incoming
+		}
+		if s.Keeper != "" {
+			state += ", keeper in " + s.Keeper
+		}
+		if s.OldKeeper != "" {
+			state += ", old keeper in " + s.OldKeeper
 		}
 		if len(s.RetiredCopies) > 0 {
 			state += ", retired copy in " + strings.Join(s.RetiredCopies, " and ")
