@@ -243,6 +243,24 @@ func withRetiredLogs(s fleet.Span, logs []fleet.Keeper, epoch fleet.Epoch) fleet
 	return s
 }
 
+// setAside retires the logs that cells report as strays: the span no longer lists them, and may lack their writes.
+func (k keeperRules) setAside(s fleet.Span) {
+	if s.LossEpoch == 0 { // It has lost nothing, as is usual.
+		return
+	}
+	before := len(s.RetiredLogs)
+	for _, c := range k.Map.Cells {
+		for _, stray := range k.account(s, c.Name).StrayLogs {
+			if _, listed := logNamed(s.Logs(), stray.Table); !listed {
+				s = withRetiredLogs(s, []fleet.Keeper{stray.Keeper}, stray.Epoch)
+			}
+		}
+	}
+	if len(s.RetiredLogs) > before && s.Phase == fleet.Serving {
+		k.put(s, "may lack writes of a log, which is kept")
+	}
+}
+
 func logIn(cellName string) func(fleet.Span) bool {
 	return func(s fleet.Span) bool { return s.HasLogIn(cellName) }
 }

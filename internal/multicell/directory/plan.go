@@ -15,6 +15,7 @@ func (d *draft) plan() {
 	d.allCellsInOrder = d.cellsAreInOrder()
 	defer func() { d.allCellsInOrder = false }()
 	d.setAside()
+	d.each(d.keepers().setAside)
 	d.each(d.giveUpFreedCopies)
 	d.each(d.pardon)
 	d.each(d.settleReplaced)
