@@ -63,7 +63,7 @@ var layers = []layer{
 	{name: "operations", packages: "platform/adminapi", imports: "cell protocol values"},
 	{name: "cell", packages: "model/cell model/fleet model/job", imports: "values", pure: true},
 	{name: "protocol", packages: "platform/fairshare platform/pacing platform/poller platform/routecache platform/wire", imports: "values"},
-	{name: "values", packages: "model/bytesize model/changefeed model/codec model/inventory model/jsonyaml model/keyspace model/kv model/release model/sharedtable model/stats platform/pathdelay", pure: true},
+	{name: "values", packages: "model/bytesize model/changefeed model/codec model/inventory model/jsonyaml model/keyspace model/kv model/percell model/release model/sharedtable model/stats platform/pathdelay", pure: true},
 }
 
 // impure lists the packages and functions that a pure package may not use.

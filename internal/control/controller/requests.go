@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -53,6 +54,12 @@ func (c *Core) SetClockSecret(secret string) *cell.Delta {
 func (c *Core) CreateTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta, error) {
 	if err := spec.Check(); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(c.m.TablesNamed(spec.Name), func(name string) bool { return (name != spec.Name) != spec.PerCell }) {
+		return nil, spec.ErrOtherKind()
+	}
+	if spec.PerCell {
+		spec.Name, spec.RestoredCells = percell.Part(spec.Name, c.m.Name), ""
 	}
 	return c.EnsureTable(now, spec)
 }

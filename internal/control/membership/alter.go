@@ -25,11 +25,8 @@ func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (s
 	return adminapi.SpecOfCellTable(table), nil
 }
 
-// DropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
-func (m *Member) DropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
-	if req.Watch {
-		return nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so a drop needs no watching", m.cfg.Cell)
-	}
+// dropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
+func (m *Member) dropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
 	var id keyspace.TableID
 	switch err := m.askController(ctx, patiently, "table-to-drop", req.Name, &id); {
 	case err != nil:

@@ -67,6 +67,7 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 		"remove":                     change(m, core.Remove),
 
 		adminapi.MethodAlterTable.Name: change(m, core.AlterTable),
+		"tables-named":                 look(m, func(c core, _ time.Time, name string) []string { return c.Map().TablesNamed(name) }),
 		"table-to-drop":                look(m, func(c core, _ time.Time, name string) keyspace.TableID { return c.TableToDrop(name) }),
 		adminapi.MethodDropTable.Name:  change(m, core.DropTable),
 		"free-table-name":              change(m, core.FreeTableName),

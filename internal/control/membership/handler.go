@@ -39,7 +39,7 @@ func (m *Member) Handler() http.Handler {
 		adminapi.MethodReadiness.Serve(m.readiness),
 		adminapi.MethodTables.Serve(m.tables),
 		adminapi.MethodCreateTable.Serve(m.createTable),
-		adminapi.MethodAlterTable.Serve(m.alterTable),
+		adminapi.MethodAlterTable.Serve(m.alterTables),
 		adminapi.MethodCreateInventory.Serve(m.createInventory),
 		forward(m, adminapi.MethodCheckTables),
 		forward(m, adminapi.MethodDrain),

@@ -107,6 +107,9 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 	if err := spec.CheckForLoneCell(m.cfg.Cell); err != nil {
 		return nil, err
 	}
+	if spec.PerCell {
+		return m.createPerCellTable(ctx, spec)
+	}
 	return m.provideTable(ctx, "create-table", spec)
 }
 

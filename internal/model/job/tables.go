@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/percell"
 )
 
 // AllTables stands for every table in a TableAccess, including tables that are created later.
@@ -25,20 +26,20 @@ type TableAccess struct {
 
 // MayRead reports whether the table may be read.
 func (a TableAccess) MayRead(table string) bool {
-	return a.MayWrite(table) || slices.Contains(a.Read, nameInRoles(table)) || slices.Contains(a.Read, AllTables)
+	return a.MayWrite(table) || covers(a.Read, table)
 }
 
 // MayWrite reports whether the table may be written.
 func (a TableAccess) MayWrite(table string) bool {
-	return slices.Contains(a.Write, nameInRoles(table)) || slices.Contains(a.Write, AllTables)
+	return covers(a.Write, table)
 }
 
-// nameInRoles returns the name by which rights to a table are given. An inventory's name stands for all of its tables.
-func nameInRoles(table string) string {
+// covers reports whether one of some names stands for a table. That of an inventory or of a per-cell table stands for all its tables.
+func covers(names []string, table string) bool {
 	if owner, _, ok := inventory.SplitTableName(table); ok {
-		return owner
+		table = owner
 	}
-	return table
+	return slices.ContainsFunc(names, func(name string) bool { return name == AllTables || percell.Covers(name, table) })
 }
 
 // Lacks returns the rights that wanted has and a does not, written as roles, such as "write:orders".

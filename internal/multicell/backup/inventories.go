@@ -57,7 +57,7 @@ func creation(spec adminapi.TableSpec) (method string, request any) {
 	if spec.Shards > 0 {
 		return adminapi.MethodCreateInventory.Name, inventoryOf(spec)
 	}
-	return "create-table", spec
+	return "create-table", requestFor(spec)
 }
 
 // trialOf returns the request that asks whether all those calls would succeed.
@@ -66,7 +66,7 @@ func trialOf(specs []adminapi.TableSpec) (req adminapi.CheckTablesRequest) {
 		if spec.Shards > 0 {
 			req.Inventories = append(req.Inventories, inventoryOf(spec))
 		} else {
-			req.Tables = append(req.Tables, spec)
+			req.Tables = append(req.Tables, requestFor(spec))
 		}
 	}
 	return req

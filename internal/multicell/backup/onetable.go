@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -14,28 +15,38 @@ func (m *Manifest) narrow(o Options) error {
 	if o.Table == "" {
 		return nil
 	}
-	i := indexOf(m.Tables, o.Table)
+	other := func(t adminapi.TableSpec) bool { return !percell.Covers(o.Table, t.Name) }
+	chosen := slices.DeleteFunc(slices.Clone(m.Tables), other)
 	isInventory := slices.ContainsFunc(adminapi.InventoriesOf(m.Tables), func(spec adminapi.InventorySpec) bool { return spec.Name == o.Table })
-	if _, _, ofInventory := inventory.SplitTableName(o.Table); ofInventory || i < 0 && isInventory {
+	if _, _, ofInventory := inventory.SplitTableName(o.Table); ofInventory || len(chosen) == 0 && isInventory {
 		return adminapi.Errorf(adminapi.Invalid, "bad_usage", "an inventory is restored only with the whole backup")
 	}
-	if i < 0 {
+	if len(chosen) == 0 {
 		var names []string
 		for _, t := range m.Tables {
 			names = append(names, t.Name)
 		}
 		return adminapi.Errorf(adminapi.NotFound, "unknown_table", "the backup has no table %q", o.Table).Advise("It has: %s.", strings.Join(names, ", "))
 	}
-	if err := (adminapi.TableSpec{Name: o.nameOf(o.Table), Replicas: m.Tables[i].Replicas}).Check(); err != nil {
+	renamed := adminapi.TableSpec{Name: cmp.Or(o.As, o.Table), Replicas: chosen[0].Replicas}
+	if chosen[0].Name == o.Table { // One table may become one cell's part, but a per-cell table may not.
+		renamed = renamed.Whole()
+	}
+	if err := renamed.Check(); err != nil {
 		return err
 	}
-	m.Tables = m.Tables[i : i+1]
-	m.Files = slices.DeleteFunc(m.Files, func(f File) bool { return f.Table != m.Tables[0].StoredIn() })
+	stored := storedTables(chosen)
+	m.Tables, m.Files = chosen, slices.DeleteFunc(m.Files, func(f File) bool { return !stored[f.Table] })
 	return nil
 }
 
-// nameOf returns the fleet's name for one of the tables that are restored.
-func (o Options) nameOf(table string) string { return cmp.Or(o.As, table) }
+// nameOf returns the fleet's name for one of the tables that are restored. The parts of a per-cell table keep their cells.
+func (o Options) nameOf(table string) string {
+	if o.As == "" {
+		return table
+	}
+	return o.As + strings.TrimPrefix(table, o.Table)
+}
 
 // name tells this restore from any other. The fleet remembers it until the restore ends.
 func (r *Restore) name() string {
@@ -47,6 +58,7 @@ func (r *Restore) name() string {
 
 // MayFill reports whether a restore, named as in Layout.Restoring, may write to one of the fleet's tables.
 func MayFill(restore, table string) bool {
-	ofOneTable := strings.HasSuffix(restore, ")")
-	return restore != "" && (!ofOneTable || strings.HasSuffix(restore, " as "+table+")"))
+	described, ofOneTable := strings.CutSuffix(restore, ")")
+	filled := described[strings.LastIndexByte(described, ' ')+1:]
+	return restore != "" && (!ofOneTable || percell.Covers(filled, table) || percell.Covers(table, filled))
 }

@@ -120,41 +120,54 @@ func indexOf(tables []adminapi.TableSpec, name string) int {
 }
 
 // planTable fits a table's policy to the fleet. It never lets keys out of their regions unasked.
-func (r *Restore) planTable(spec adminapi.TableSpec) error {
+func (r *Restore) planTable(spec adminapi.TableSpec) (err error) {
 	if _, part, ofInventory := inventory.SplitTableName(spec.Name); part == inventory.Carts {
 		return r.planInventory(spec)
 	} else if ofInventory {
 		return nil
 	}
-	spec.Name, spec.Group = r.options.nameOf(spec.Name), ""
+	inBackup := spec.Name
+	spec = spec.Named(r.options.nameOf(inBackup))
+	spec.Group = ""
 	if r.layout.Alone {
 		spec.Spans = ""
 	}
 	if i := indexOf(r.layout.Tables, spec.Name); i >= 0 {
-		spec.Spans, spec.Group = r.layout.Tables[i].Spans, r.layout.Tables[i].Group
-		if !r.Resumes && fmt.Sprint(r.layout.Tables[i]) != fmt.Sprint(spec) {
-			r.options.Notice(fmt.Sprintf("Table %s exists, and keeps its own policy in place of the backup's.", spec.Name))
-		}
+		r.keepPolicy(r.layout.Tables[i], spec)
 		return nil
+	}
+	if spec.PerCell {
+		if spec, err = r.planPart(spec, inBackup); err != nil {
+			return err
+		}
 	}
 	there := slices.DeleteFunc(slices.Clone(spec.Regions), func(region string) bool { return !slices.Contains(r.layout.Regions, region) })
 	switch {
 	case len(spec.Regions) > 0 && len(there) == 0:
 		return adminapi.Errorf(adminapi.Refused, CodePolicy, "table %s must stay in %s, and the fleet has no cell there", spec.Name, strings.Join(spec.Regions, " or ")).
-			Advise("To give it another policy, run `cellstone table create %s` first.", spec.Name)
+			Advise("To give it another policy, run `cellstone table create %s` first.", spec.Whole().Name)
 	case r.layout.Alone && (spec.CheckForLoneCell("") != nil || spec.NoStandby):
 		r.options.Notice(fmt.Sprintf("The cell stands alone, so table %s keeps only the replicas of its policy.", spec.Name))
-		spec = adminapi.TableSpec{Name: spec.Name, Replicas: spec.Replicas, Feed: spec.Feed}
+		spec = adminapi.TableSpec{Replicas: spec.Replicas, Feed: spec.Feed}.Named(spec.Name)
 	case len(there) < len(spec.Regions):
 		r.options.Notice(fmt.Sprintf("Of the regions of table %s, the fleet has only %s.", spec.Name, strings.Join(there, " and ")))
 		spec.Regions = there
 	}
-	if spec.Home != "" && !slices.Contains(r.layout.Regions, spec.Home) {
-		r.options.Notice(fmt.Sprintf("The fleet has no cell in %s, so table %s has no home region.", spec.Home, spec.Name))
+	if spec.Home != "" && !slices.Contains(r.layout.Regions, spec.Home) && !slices.Contains(r.layout.Cells, spec.Home) {
+		r.options.Notice(fmt.Sprintf("The fleet has no region or cell called %s, so table %s may have its homes anywhere.", spec.Home, spec.Name))
 		spec.Home = ""
 	}
 	r.Creates = append(r.Creates, spec)
 	return nil
+}
+
+// keepPolicy returns the fleet's policy for a table, and mentions it if the backup has another.
+func (r *Restore) keepPolicy(existing, inBackup adminapi.TableSpec) adminapi.TableSpec {
+	inBackup.Spans, inBackup.Group = existing.Spans, existing.Group
+	if !r.Resumes && fmt.Sprint(existing) != fmt.Sprint(inBackup) {
+		r.options.Notice(fmt.Sprintf("Table %s exists, and keeps its own policy in place of the backup's.", existing.Name))
+	}
+	return existing
 }
 
 // ErrInterrupted is in the error of a Run that may have made some tables, or stored some keys.

@@ -11,9 +11,16 @@ import (
 // MethodAlterTable takes a TableChange, and returns a Progress. It is safe to repeat.
 const MethodAlterTable = "alter-table"
 
-// alterTable gives a table a new policy. Each of its spans gets a new revision in the same draft, so that every range takes
-// the policy with its role, at one place in its log.
 func (d *draft) alterTable(change adminapi.TableChange) (adminapi.Progress, error) {
+	if whole := perCellTableOf(d, change.Name); whole.hasItsName() {
+		return whole.alter(change)
+	}
+	return d.alterOneTable(change)
+}
+
+// alterOneTable gives a table a new policy. Each of its spans gets a new revision in the same draft, so that every range takes
+// the policy with its role, at one place in its log.
+func (d *draft) alterOneTable(change adminapi.TableChange) (adminapi.Progress, error) {
 	old, exists := d.Map.StoredIn(change.Name)
 	if err := d.checkMayChangeTables(); err != nil {
 		return adminapi.Progress{}, err

@@ -52,7 +52,7 @@ func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 		// With a span outside the homes, all of them could be short of their shares.
 		return d.busy(s) && !d.spreading(s) || d.touched[s.ID] || d.destination(s) != "" || !slices.Contains(homes, s.Home.Cell)
 	}
-	if len(d.onlyLive(homes)) < len(homes) || slices.ContainsFunc(spans, unsteady) {
+	if isAway(d.Map, table, homes) || len(d.onlyLive(homes)) < len(homes) || slices.ContainsFunc(spans, unsteady) {
 		return chore{}, false
 	}
 	still := !slices.ContainsFunc(spans, d.busy)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -23,20 +24,38 @@ const (
 // same name, nor one that a restore has begun to fill.
 type DropRequest struct {
 	adminapi.DropRequest
-	Drops    uint64         `json:"drops,omitempty"` // See fleet.Map.DropsOf.
+	Drops    uint64         `json:"drops,omitempty"` // See fleet.Map.DropsOf. It includes those of each cell's part.
 	Restores fleet.Restores `json:"restores,omitzero"`
 }
 
 // DropRequestFor returns the request to drop the table that has a name in a map.
 func DropRequestFor(m *fleet.Map, name string) DropRequest {
-	return DropRequest{DropRequest: adminapi.DropRequest{Name: name}, Drops: m.DropsOf(name), Restores: m.Restores}
+	req := DropRequest{DropRequest: adminapi.DropRequest{Name: name}, Drops: m.DropsOf(name), Restores: m.Restores}
+	for _, drop := range m.Drops {
+		if drop.Table != name && percell.Covers(name, drop.Table) {
+			req.Drops += m.DropsOf(drop.Table)
+		}
+	}
+	return req
 }
 
 func (d *draft) prepareDrop(name string) (DropRequest, error) {
 	return DropRequestFor(d.Map, name), nil
 }
 
-func (d *draft) dropTable(req DropRequest) (progress adminapi.Progress, err error) {
+func (d *draft) dropTable(req DropRequest) (adminapi.Progress, error) {
+	if whole := perCellTableOf(d, req.Name); whole.hasItsName() {
+		return whole.drop(req)
+	}
+	return d.dropOneTable(req)
+}
+
+func errDropOverruled(name string) error {
+	return adminapi.Errorf(adminapi.Refused, "overruled", "since this command began, table %s has been created again, or a restore has begun or ended", name).
+		Advise("Run it again if you mean the table that has the name now.")
+}
+
+func (d *draft) dropOneTable(req DropRequest) (progress adminapi.Progress, err error) {
 	table, exists := d.Map.StoredIn(req.Name)
 	switch err = cmp.Or(req.Check(), d.checkMayChangeTables()); {
 	case err != nil:
@@ -44,8 +63,7 @@ func (d *draft) dropTable(req DropRequest) (progress adminapi.Progress, err erro
 		err = adminapi.ErrUnknownTable(req.Name)
 	case !exists || req.Watch:
 	case req != DropRequestFor(d.Map, req.Name):
-		err = adminapi.Errorf(adminapi.Refused, "overruled", "since this command began, table %s has been created again, or a restore has begun or ended", req.Name).
-			Advise("Run it again if you mean the table that has the name now.")
+		err = errDropOverruled(req.Name)
 	case table.Name == req.Name:
 		table.Dropping = true
 		err = d.replaceTable(table, "is being dropped")

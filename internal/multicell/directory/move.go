@@ -48,7 +48,7 @@ func (d *draft) detoured(s fleet.Span) bool {
 func (d *draft) destination(s fleet.Span) string {
 	home, _ := d.Map.Cell(s.Home.Cell)
 	origin := d.Notes[s.ID].Origin
-	belongs := home.Duty == fleet.Active && suitsHome(d.tableOf(s), home.Region)
+	belongs := home.Duty == fleet.Active && suitsHome(d.tableOf(s), home)
 	if belongs && origin == "" {
 		return ""
 	}
@@ -71,8 +71,8 @@ func (d *draft) destination(s fleet.Span) string {
 	return slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) })
 }
 
-func suitsHome(table fleet.Table, region string) bool {
-	return allowsRegion(table, region) && (table.Home == "" || table.Home == region)
+func suitsHome(table fleet.Table, c fleet.Cell) bool {
+	return allowsRegion(table, c.Region) && table.Prefers(c)
 }
 
 // move starts a span on its way, if it can start now.

@@ -41,6 +41,7 @@ func (d *draft) plan() {
 		return
 	}
 	_ = d.createTable(defaultTable) // Status says what it waits for.
+	addMissingParts(d)
 	for _, table := range d.Map.Tables {
 		d.balance(table)
 	}

@@ -66,7 +66,7 @@ func (d *draft) shares(spec adminapi.TableSpec) (bool, error) {
 	case spec.Spans != "":
 		return spec.Spans == adminapi.SpansShared, nil
 	}
-	own := slices.DeleteFunc(slices.Clone(d.Map.Tables), func(t fleet.Table) bool { return !isOrdinary(t.Name) })
+	own := slices.DeleteFunc(slices.Clone(d.Map.Tables), func(t fleet.Table) bool { return !isOrdinary(t.Name) || SpecOf(t).PerCell })
 	return len(own) >= ownTablesUnasked || len(d.Map.Spans) >= ownSpansUnasked, nil
 }
 

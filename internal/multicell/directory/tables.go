@@ -45,7 +45,7 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	if exists {
 		return nil
 	}
-	homes := d.onlyLive(d.homes(table))
+	homes := firstHomes(d, table)
 	unwritable := d.unwritable(table, homes)
 	switch {
 	case !d.informed() || len(d.Map.Cells) == 0 || d.now-d.grown < min(d.pace.Settle, 3*fleet.RenewEvery/2): // More may be on their way.
@@ -107,7 +107,7 @@ func errTableExists(name string) error {
 }
 
 func (d *draft) checkTable(table fleet.Table) error {
-	if err := (adminapi.TableSpec{Name: table.Name, Replicas: table.Replicas, Shards: table.Shards, Keep: adminapi.MillisOf(table.Keep)}).Check(); err != nil {
+	if err := (adminapi.TableSpec{Name: table.Name, Replicas: table.Replicas, Shards: table.Shards, Keep: adminapi.MillisOf(table.Keep)}).Whole().Check(); err != nil {
 		return err
 	}
 	if table.LagLimit < 0 || table.LagLimit > 0 && table.NoStandby {
@@ -119,12 +119,15 @@ func (d *draft) checkTable(table fleet.Table) error {
 	if (table.WaitRemote || table.Keeper) && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a table with no standby cannot make its writes wait for one")
 	}
-	if table.Home != "" && len(table.Regions) > 0 && !slices.Contains(table.Regions, table.Home) {
-		return adminapi.Errorf(adminapi.Invalid, "bad_request", "the home region %s is not among the table's regions, %s", table.Home, list(table.Regions))
-	}
 	named := table.Regions
-	if table.Home != "" {
-		named = append(slices.Clip(named), table.Home)
+	if home := table.Home; home != "" {
+		if c, known := d.Map.Cell(d.Map.HomeCell(table)); known {
+			home = c.Region
+		}
+		if len(table.Regions) > 0 && !slices.Contains(table.Regions, home) {
+			return adminapi.Errorf(adminapi.Invalid, "bad_request", "the home %s is not in the table's regions, %s", table.Home, list(table.Regions))
+		}
+		named = append(slices.Clip(named), home)
 	}
 	var regions []string
 	for _, c := range d.Map.Cells {
@@ -132,7 +135,11 @@ func (d *draft) checkTable(table fleet.Table) error {
 	}
 	for _, region := range named {
 		if !slices.Contains(regions, region) {
-			return adminapi.Errorf(adminapi.Invalid, "unknown_region", "no cell is in region %q; the regions are %s", region, list(regions))
+			lacking := "no cell is in region %q; the regions are %s"
+			if region == table.Home {
+				lacking = "no region or cell is called %q; the regions are %s"
+			}
+			return adminapi.Errorf(adminapi.Invalid, "unknown_region", lacking, region, list(regions))
 		}
 	}
 	if homes := d.homes(table); table.WaitRemote && len(homes) > 0 && len(d.standbys(table, homes[0])) == 0 {

@@ -18,12 +18,12 @@ func (d *draft) tableOfSpec(spec adminapi.TableSpec) fleet.Table {
 // SpecOf describes a table's record.
 func SpecOf(t fleet.Table) adminapi.TableSpec {
 	spec := adminapi.TableSpec{
-		Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: adminapi.MillisOf(t.LagLimit),
+		Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: adminapi.MillisOf(t.LagLimit),
 		Shards: t.Shards, Keep: adminapi.MillisOf(t.Keep), RestoredCells: t.RestoredCells, Feed: adminapi.MillisOf(t.Feed.Retention),
 		Home: t.Home, WaitRemote: t.WaitRemote, Durable: t.Durable, Keeper: t.Keeper,
 	}
 	if t.OwnSpans {
 		spec.Spans = adminapi.SpansOwn
 	}
-	return spec
+	return spec.Named(t.Name)
 }

@@ -198,12 +198,15 @@ type TableSpec struct {
 	// Feed is how long the table keeps its changes for consumers. Zero for no feed.
 	Feed Millis `json:"feed_ms,omitempty"`
 
+	// PerCell asks for a table NAME@CELL for each cell. A list has each of those, under its own name.
+	PerCell bool `json:"per_cell,omitempty"`
+
 	// The rest need a fleet with a directory.
 	Regions   []string `json:"regions,omitempty"` // All its copies stay in these. Empty for any.
 	NoStandby bool     `json:"no_standby,omitempty"`
 	LagLimit  Millis   `json:"lag_limit_ms,omitempty"` // Zero for none.
 
-	Home       string `json:"home,omitempty"`        // The region of its homes. Empty for any.
+	Home       string `json:"home,omitempty"`        // The region or the cell of its homes. Empty for any.
 	WaitRemote bool   `json:"wait_remote,omitempty"` // Every write waits for the standby.
 	Keeper     bool   `json:"keeper,omitempty"`      // Only some writes wait, and they may count on a keeper too.
 
@@ -213,7 +216,8 @@ type TableSpec struct {
 	// Group is set only in lists, for a shared table. It is the name under which its spans and ranges are shown.
 	Group string `json:"group,omitempty"`
 
-	// Only the table of an inventory's carts has these. See InventorySpec.
+	// Only the table of an inventory's carts has these. See InventorySpec. A restore also asks for the tables of RestoredCells
+	// when it creates a per-cell table.
 	Shards        int                `json:"shards,omitempty"`
 	Keep          Millis             `json:"keep_ms,omitempty"`
 	Durable       bool               `json:"durable,omitempty"`

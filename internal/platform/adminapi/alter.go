@@ -38,7 +38,7 @@ func (c TableChange) AppliedTo(spec TableSpec) (TableSpec, error) {
 	owner, part, ofInventory := inventory.SplitTableName(spec.Name)
 	switch {
 	case !ofInventory:
-		return spec, spec.Check()
+		return spec, spec.Whole().Check()
 	case part != inventory.Carts || c != TableChange{Name: c.Name, Feed: c.Feed, Durable: c.Durable}:
 		return spec, Errorf(Invalid, "bad_request", "table %s belongs to an inventory, of which only the feed and the wait for the standby can change", spec.Name).
 			Advise("See `cellstone inventory alter %s`.", owner)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/percell"
 )
 
 // MethodDropTable deletes a table and all its keys.
@@ -20,10 +21,11 @@ type DropRequest struct {
 
 // Check refuses the tables that can never be dropped.
 func (r DropRequest) Check() error {
+	whole, _, _ := percell.Split(r.Name)
 	switch _, _, ofInventory := inventory.SplitTableName(r.Name); {
 	case r.Name == cell.DefaultTable || ofInventory:
 		return Errorf(Invalid, "bad_request", "neither the table %s nor those of inventories can be dropped", cell.DefaultTable)
-	case !tableName.MatchString(r.Name):
+	case !tableName.MatchString(whole):
 		return errBadName("a table's", r.Name)
 	}
 	return nil

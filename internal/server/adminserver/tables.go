@@ -89,8 +89,8 @@ func (d *Server) alterTable(ctx context.Context, change adminapi.TableChange) (s
 		}
 	}
 	tables, _ := d.tables(ctx, nil)
-	if i := slices.IndexFunc(tables, func(t adminapi.TableSpec) bool { return t.Name == change.Name }); i >= 0 {
-		return change.AppliedTo(tables[i]) // The list may come from this node's older map.
+	if i := slices.IndexFunc(tables, func(t adminapi.TableSpec) bool { return t.Whole().Name == change.Name }); i >= 0 {
+		return change.AppliedTo(tables[i].Whole()) // The list may come from this node's older map.
 	}
 	return spec, adminapi.Errorf(adminapi.Unknown, "not_started", "table %s was altered, but its policy cannot be read back; run this again", change.Name)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// anyRegion lifts a table's limit on its regions, or on the region of its homes.
+// anyRegion lifts a table's limit on its regions, or on where its homes are.
 const anyRegion = "any"
 
 func (a *app) alterTableCommand() *cobra.Command {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/server/node"
@@ -29,17 +30,21 @@ func (a *app) tableCommand() *cobra.Command {
 func (a *app) createTableCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "create NAME", Short: "Create a table, unless the same one exists", Args: cobra.ExactArgs(1),
-		Example: "  cellstone table create orders --regions east,west --lag-limit 5s",
+		Example: "  cellstone table create orders --regions east,west --lag-limit 5s\n  cellstone table create profiles --per-cell",
 	}
 	var spec adminapi.TableSpec
 	policyFlags(cmd, &spec, defaultReplicas)
 	cmd.Flags().StringVar(&spec.Spans, "spans", "", "in a fleet, `own` spans and ranges, or shared with other tables (default: own for the first 16 tables)")
+	cmd.Flags().BoolVar(&spec.PerCell, "per-cell", false, "make a table NAME@CELL for every present and future cell, at home in that cell")
 	cmd.MarkFlagsMutuallyExclusive("no-standby", "lag-limit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		spec.Name = args[0]
 		err := a.createTables(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateTable(ctx, spec) })
 		if err != nil {
 			return cannot("create table "+brief(spec.Name), err)
+		}
+		if spec.PerCell {
+			return a.say(spec, "Each cell has a table %s, with %d replicas.", percell.Part(spec.Name, "CELL"), spec.Replicas)
 		}
 		return a.say(spec, "Table %s is ready, with %d replicas.", spec.Name, spec.Replicas)
 	}
@@ -50,7 +55,7 @@ func policyFlags(cmd *cobra.Command, spec *adminapi.TableSpec, replicas int) {
 	flags := cmd.Flags()
 	flags.IntVar(&spec.Replicas, "replicas", replicas, "copies of each key in a cell, 3 or 5, with no majority in one domain")
 	flags.StringSliceVar(&spec.Regions, "regions", nil, "keep homes and standbys in these `regions`")
-	flags.StringVar(&spec.Home, "home", "", "keep the homes in this `region`, and the standbys in others")
+	flags.StringVar(&spec.Home, "home", "", "keep the homes in this `region or cell`, and the standbys in other regions")
 	flags.BoolVar(&spec.NoStandby, "no-standby", false, "keep no copy in a second cell; losing a cell then loses its part of the table")
 	flags.Var((*millisFlag)(&spec.LagLimit), "lag-limit", "slow writes as the standby's lag nears this, and refuse them beyond it; 0 is no limit")
 	flags.BoolVar(&spec.WaitRemote, "wait-remote", false, "acknowledge every write only once the standby has it")
@@ -104,8 +109,8 @@ func policyRow(t adminapi.TableSpec) []any {
 		standby += ", and a keeper"
 	}
 	regions := cmp.Or(strings.Join(t.Regions, ","), anyRegion)
-	if t.Home != "" {
-		regions += ", homes in " + t.Home
+	if _, own, _ := percell.Split(t.Name); t.Home+own != "" {
+		regions += ", homes in " + t.Home + own
 	}
 	return []any{t.Name, t.Replicas, regions, standby, cmp.Or(t.Group, adminapi.SpansOwn), feedCell(t.Feed)}
 }
@@ -148,8 +153,8 @@ func onlyOfTable[T any](ctx context.Context, node contact, name string, all []T,
 		}
 	}
 	for _, item := range all {
-		if table := tableOf(&item); *table == stored {
-			*table = name
+		if table := tableOf(&item); percell.Covers(stored, *table) {
+			*table = name + strings.TrimPrefix(*table, stored)
 			own = append(own, item)
 		}
 	}
