@@ -23,7 +23,8 @@ func (p *Planner) noteShortages(now time.Time, v View) {
 
 // relieve moves replicas off the nodes that have no space for them. Balancing cannot, because such a range is not calm.
 //
-// A move that evens the table out starts at once. Any other waits for DeadAfter, in which the node may free some space.
+// A move starts at once if its range refuses writes, or if it evens the table out. Any other waits for DeadAfter, in which the
+// node may free some space.
 func (r *round) relieve(table []Range) {
 	if len(r.shortSince) == 0 || !r.mayBalance() {
 		return
@@ -53,10 +54,11 @@ func (r *round) canRelieve(rng *Range, leaving *Node) bool {
 }
 
 func (r *round) moveOff(rng *Range, leaving *Node) {
-	overdue := r.now.Sub(r.shortSince[leaving.ID]) >= r.policy.DeadAfter
+	takesWrites := rng.HasQuorum(func(id cell.NodeID) bool { return !r.node(id).DiskFull })
+	urgent := !takesWrites || r.now.Sub(r.shortSince[leaving.ID]) >= r.policy.DeadAfter
 	receives := func(n *Node) bool {
 		roomy := n.fits(rng, r.copying[n.ID]+2) // With no room to spare, it would be the next to need relief.
-		return r.receivesUnhurried(n) && roomy && (overdue || r.evensOut(rng, leaving.ID, n.ID))
+		return r.receivesUnhurried(n) && roomy && (urgent || r.evensOut(rng, leaving.ID, n.ID))
 	}
 	voters := rng.voters()
 	if to := r.complete(rng.table(), without(voters, leaving.ID), len(voters), receives); to != nil {

@@ -29,6 +29,16 @@ func TestAFullNodeGetsTimeToFreeSpaceIfAMoveWouldEvenNothingOut(t *testing.T) {
 	}
 }
 
+// A table may have only one range, and then no move evens it out.
+func TestARangeThatRefusesWritesLeavesAFullNodeAtOnce(t *testing.T) {
+	v := viewOf([]int{0, 1, 2, 2})
+	v.Nodes[1].DiskFull, v.Nodes[2].DiskFull = true, true
+	v.Ranges = []placement.Range{{Range: cell.NewRange(2, keyspace.Whole(1), []cell.NodeID{1, 2, 3}), Leader: 1}}
+	if orders := placement.NewPlanner(placement.Policy{}).Plan(time.Time{}, v).Orders; !slices.ContainsFunc(orders, leaves(3)) {
+		t.Errorf("the first orders are %+v", orders)
+	}
+}
+
 func TestARangeThatFitsNowhereIsSplitToLeaveANodeThatKeepsRestarting(t *testing.T) {
 	v := viewOf([]int{0, 1, 2, 2})
 	v.Nodes[2].Health, v.Nodes[2].Restarting, v.Nodes[2].Failing = placement.Recovering, true, true
