@@ -8,8 +8,8 @@ import (
 
 // A queue decides which job starts next. It reads no clock: times are seconds since the run began.
 //
-// Within a class, jobs start strictly in order of priority, so small jobs never keep a large one waiting. A job that is
-// larger than the budget runs by itself.
+// Within a class, jobs start in order of priority. But if a job with real clocks waits for cores, later ones that fit go
+// ahead of it, since those cores set the length of the run. A job that is larger than the budget runs by itself.
 type queue struct {
 	budget  budget
 	waiting [classes][]*job
@@ -47,13 +47,12 @@ func (q *queue) left() int {
 
 // start returns a job that may start now, and counts it as running. It returns nil if there is none.
 func (q *queue) start(now float64) *job {
-	c, ok := q.nextClass()
-	if !ok {
-		return nil
+	j := q.next()
+	if j != nil {
+		i := slices.Index(q.waiting[j.class], j)
+		q.waiting[j.class] = slices.Delete(q.waiting[j.class], i, i+1)
+		q.running[j] = now
 	}
-	j := q.waiting[c][0]
-	q.waiting[c] = q.waiting[c][1:]
-	q.running[j] = now
 	return j
 }
 
@@ -66,31 +65,38 @@ func (q *queue) reserved() (cores [classes]float64, memoryMiB int) {
 	return cores, memoryMiB
 }
 
-func (q *queue) nextClass() (class, bool) {
+func (q *queue) next() *job {
 	if len(q.running) == 0 {
-		c := slices.IndexFunc(q.waiting[:], func(line []*job) bool { return len(line) > 0 })
-		return class(c), c >= 0
+		for _, line := range q.waiting {
+			if len(line) > 0 {
+				return line[0]
+			}
+		}
 	}
 	cores, reservedMiB := q.reserved()
 	freeMiB := q.budget.memoryMiB - reservedMiB
 	if cores[alone] > 0 {
-		return 0, false
+		return nil
 	}
 	forRealTime := cores[realTime]
 	if line := q.waiting[realTime]; len(line) > 0 {
 		if line[0].memoryMiB > freeMiB {
-			return 0, false
+			return nil
 		}
-		if cores[realTime] == 0 || cores[realTime]+line[0].cores <= q.budget.realTime {
-			return realTime, true
+		for _, j := range line {
+			if j.memoryMiB <= freeMiB && (cores[realTime] == 0 || cores[realTime]+j.cores <= q.budget.realTime) {
+				return j
+			}
 		}
 		if q.budget.cores < leastCoresToOverlap {
-			return 0, false
+			return nil
 		}
 		forRealTime = max(forRealTime, q.budget.realTime)
 	}
-	line := q.waiting[idle]
-	return idle, len(line) > 0 && line[0].memoryMiB <= freeMiB && forRealTime+cores[idle]+line[0].cores <= q.budget.total
+	if line := q.waiting[idle]; len(line) > 0 && line[0].memoryMiB <= freeMiB && forRealTime+cores[idle]+line[0].cores <= q.budget.total {
+		return line[0]
+	}
+	return nil
 }
 
 // estimate returns the seconds until all is done. It plays a copy of the queue to its end, with the expected costs.

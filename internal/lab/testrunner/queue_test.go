@@ -33,6 +33,19 @@ func TestUnknownJobsStartFirstAndThenTheQuickOnes(t *testing.T) {
 	}
 }
 
+func TestALaterJobTakesTheCoresThatALargeOneCannotUse(t *testing.T) {
+	s := &suite{pkg: &pkg{Dir: "x"}}
+	q, _ := jobsOf(s, budgetFor(32, 100<<10), map[string]cost{"First": {300, 3000, 1}, "Large": {200, 2000, 1}, "Small": {100, 500, 1}, "Last": {50, 250, 1}})
+	first, small := q.start(0), q.start(0)
+	if first.test != "First" || small == nil || small.test != "Small" || q.start(0) != nil {
+		t.Fatalf("these have started: %v", q.running)
+	}
+	q.finish(first)
+	if next := q.start(0); next.test != "Large" {
+		t.Errorf("%s started, though the large job fits", next.test)
+	}
+}
+
 func TestEveryJobRunsOnceAndWithinTheBudget(t *testing.T) {
 	for seed := range uint64(200) {
 		dice := rand.New(rand.NewPCG(seed, 0))
