@@ -514,8 +514,15 @@ var sagas = map[string]struct {
 		s.append(listA)
 		s.append(listA)
 		f, _ := s.failOver(1, 1)
-		f.Request.MaxLoss, f.Request.AcceptUnknown, f.Reply.Streams[0].Loss = time.Second/2, true, nil
+		f.Request.MaxLoss, f.Request.AcceptUnknown = time.Second/2, true
+		f.Reply.Streams[0].Lag, f.Reply.Streams[0].Loss = nil, nil
 	}, nil},
+	"more loss than was allowed, at a standby that had started cold": {func(s *saga) {
+		s.append(listA)
+		s.append(listA)
+		f, _ := s.failOver(1, 1)
+		f.Request.MaxLoss, f.Request.AcceptUnknown, f.Reply.Streams[0].Loss = time.Second/2, true, nil
+	}, []Check{LossUnderstated}},
 	"an unknown loss that was not accepted": {func(s *saga) {
 		f, _ := s.failOver(1, 1)
 		f.Reply.Streams[0].Loss = nil

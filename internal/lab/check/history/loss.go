@@ -386,8 +386,7 @@ func (c *checker) checkStatement(p *promotion) Loss {
 		stream, bounded := streamOf(streams, p.home, p.newHome)
 		unknown := slices.ContainsFunc(streams, func(s adminapi.StreamStatus) bool { return s.Home == p.home && s.Standby == p.newHome && s.Loss == nil })
 		switch {
-		case bounded && unknown && f.Request.AcceptUnknown: // A standby that has started cold still states its lag.
-			allowed = forever
+		case bounded && unknown && f.Request.AcceptUnknown: // A standby that has started cold still states its lag, and --max-loss holds.
 			if loss.Stated = stream.Lag.Duration() + fleet.LeaseWait; loss.Run > loss.Stated {
 				c.found.Add(LossUnderstated, "%v, with a lag of %v: %v", f, stream.Lag, loss)
 			}
