@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// These scripts stand in for the real programs. Seed 2000003 fails in whichever simulation has it, the fleet's job
+// These scripts stand in for the real programs. Seed 2000003 fails in whichever simulation or story has it, the fleet's job
 // simulation crashes, and one story and one drill scenario fail.
 const (
 	fakeSimulation = `#!/bin/sh
@@ -42,8 +42,8 @@ func TestEveryFailureIsCountedAndCanBeReplayed(t *testing.T) {
 		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^Test\w*Seeds\$' -seed 2000003 -trace-to`,
 		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^TestFleetJobSeeds\$' -seed \d+ -seeds 2`,
 		`crash/broken: write_lost\n.*\n  replay: go run ./cmd/cellstone drill crash --only broken --seed \d+`,
-		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^TestStoryHeavy\$' -seed 2000001 -trace-to`,
-		`story +1 passed +1 failed`,
+		`replay: CELLSTONE_SOAK=1 go test ./internal/lab/sim -run '\^TestStoryHeavy\$' -seed 2000007 -trace-to`,
+		`story +3 passed +5 failed`,
 		`passed crash/sound`,
 		`cell-simulation +[1-9]\d* passed`,
 	} {
