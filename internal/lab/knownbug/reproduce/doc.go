@@ -3,5 +3,5 @@
 //
 //	go test -tags e2e -v ./internal/lab/knownbug/reproduce -run /BUG-ID
 //
-// A few scripts that fill disks or drop packets have stayed after their fixes. They must pass, and run only if CELLSTONE_SOAK is set.
+// A few scripts have stayed after their fixes, because no Go test has their faults. They must pass, and run only if CELLSTONE_SOAK is set.
 package reproduce
