@@ -40,7 +40,7 @@ func (d *inventoryDriver) endIfCellDies(ctx context.Context, cancel func(), tabl
 		for position := keyspace.PositionOf(key); ctx.Err() == nil; d.Wait(ctx.Done(), probeHeadStart) {
 			switch q := s.tables[table].queueFor(new(requestOptions), position); {
 			case q == nil || !q.span.known():
-			case table == inventory.Items && (s.isDead(q.cell) || waitsForStandby && s.isDead(q.span.standby.cell)):
+			case table == inventory.Items && (s.isDead(q.cell) || waitsForStandby && !q.span.hasKeeper && s.isDead(q.span.standby.cell)):
 				d.lostHome.Store(true)
 				cancel()
 			case table == inventory.Carts && q.cell.name == d.cart.Cell && s.isDead(q.cell) && d.canLeave(ctx):

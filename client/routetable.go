@@ -25,7 +25,8 @@ type span struct {
 	first, last             keyspace.Position
 	spanVersion             // Zero until a node has described the span.
 	home, standby, incoming place
-	standbyReplaced         bool // See wire.Span.
+
+	standbyReplaced, hasKeeper bool // See wire.Span.
 }
 
 // A spanVersion orders the records of a span.
@@ -179,7 +180,7 @@ func spansOf(routes *wire.Routes, nodes *nodeSet) (spans []span) {
 		}
 		spans = append(spans, span{
 			first: s.First, last: s.Last,
-			spanVersion: spanVersion{s.Era, s.Epoch, s.Revision}, standbyReplaced: s.StandbyReplaced,
+			spanVersion: spanVersion{s.Era, s.Epoch, s.Revision}, standbyReplaced: s.StandbyReplaced, hasKeeper: s.HasKeeper,
 			home: home, standby: placeOf(s.Standby), incoming: placeOf(s.Incoming),
 		})
 	}

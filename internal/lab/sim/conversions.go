@@ -57,14 +57,23 @@ func controlIn(cmd *kv.Command) (control eval.Control) {
 
 // watchPull is called as a command reaches a process. It returns the function to call with the answer.
 func (c conversions) watchPull(p *process, cmd *kv.Command) func(kv.Result) {
-	pull := pullIn(cmd)
+	control := controlIn(cmd)
+	pull := control.Pull
+	if control.Keep != nil {
+		pull = &eval.Pull{Now: control.Keep.Now}
+	}
 	if pull == nil {
 		return func(kv.Result) {}
 	}
 	arrived := p.cellTime.Now(p.time())
 	return func(result kv.Result) {
 		var answer eval.Pulled
+		var kept eval.Kept
 		shipments, err := eval.ParseAnswer(result, &answer)
+		if control.Keep != nil {
+			shipments, err = eval.ParseAnswer(result, &kept)
+			answer.Time = kept.Time
+		}
 		if err != nil || len(shipments) == 0 {
 			return
 		}

@@ -49,6 +49,7 @@ type fleetSettings struct {
 	drift      float64       // The most by which a monotonic clock runs fast.
 	keepers    bool          // See directory.Config.Keepers.
 
+	logSize     int // Of a keeper's log. Zero for the default.
 	backlog     uint64
 	retryWindow time.Duration
 	padding     int // In each value.
@@ -137,6 +138,7 @@ type membership struct {
 func playFleet(w *world, settings fleetSettings, script func(*globe)) (outcome Outcome) {
 	g := &globe{world: w, settings: settings, chronicle: fleetcheck.New(), learned: func(fleet.Span) {}}
 	g.routes.farDelay, g.shoppers, g.operator = settings.farDelay, newShoppers(g), &operator{globe: g}
+	w.streamThresholds.LogSize = settings.logSize
 	g.promoted = map[string]promotions{}
 	g.operator.reported = map[string]adminapi.FailoverRecord{}
 	defer func() {

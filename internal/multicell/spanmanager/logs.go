@@ -167,7 +167,11 @@ func (e *Manager) judgeLog(t *actor.Task, l heldLog) (whole verdict) {
 		case s.AwaitsCut():
 			return undecided
 		case !s.WholeSince(l.LossEpoch) && !l.wasAppliedTo(s):
-			whole = max(whole, mayHaveMore)
+			if report, err := stream.ReportLog(t, l.Copy, s); err != nil {
+				return undecided
+			} else if report.Bytes > 0 {
+				whole = mayHaveMore
+			}
 		case !eachAccount(t, s.Home.Cell, s.Bounds(s.Home), l.Copy, isOpen):
 			return undecided
 		}

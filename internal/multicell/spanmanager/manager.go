@@ -110,7 +110,7 @@ func (e *Manager) Methods() actor.Methods {
 		fleet.MethodPoll:     actor.Typed(e.poll),
 		fleet.MethodNodeSync: actor.Typed(e.nodeSync),
 		fleet.MethodProbe:    actor.Typed(e.probe),
-		fleet.MethodSalvage:  actor.Typed(e.salvage),
+		fleet.MethodSalvage:  actor.Typed(e.salvageAll),
 		fleet.MethodCompare:  actor.Typed(e.compare),
 
 		fleet.MethodTellDelta:   actor.Typed(e.tellDelta),

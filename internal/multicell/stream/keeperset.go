@@ -171,6 +171,9 @@ func FreeLog(t *actor.Task, k fleet.Copy) error {
 }
 
 func (ks *keeperSet) free(t *actor.Task, req logRequest) (none struct{}, _ error) {
+	if p := ks.posts[req.Log]; p != nil {
+		p.keepTo = 0
+	}
 	if ks.review(); ks.posts[req.Log] != nil {
 		return none, errBusy
 	}

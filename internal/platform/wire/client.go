@@ -194,6 +194,8 @@ type Span struct {
 
 	// StandbyReplaced says that the span may have had another standby earlier in the epoch.
 	StandbyReplaced bool `json:"standby_replaced,omitempty"`
+
+	HasKeeper bool `json:"has_keeper,omitempty"` // A write that waits goes on without the standby.
 }
 
 // eraBits is the width of a directory's era in Span.Era. Above it is the count of the dropped tables that had the table's

@@ -118,6 +118,7 @@ func describeSpan(s fleet.Span) wire.Span {
 		span.Standby = wire.Copy(s.Standby.Copy)
 		span.StandbyReplaced = s.Standby.Replaces
 	}
+	span.HasKeeper = s.Keeper != nil
 	if s.Incoming != nil {
 		span.Incoming = wire.Copy(s.Incoming.Copy)
 	}

@@ -229,6 +229,15 @@ func (e *Evaluator) lastingDeletes(writes []fleet.DroppedWrite, logged deleteWin
 	return deletes, nil
 }
 
+// ClientsWrites lists an entry's writes within some bounds, as a salvage does.
+func (e *Effects) ClientsWrites(bounds keyspace.Bounds) []fleet.DroppedWrite {
+	listing := Salvaged{Bounds: bounds}
+	for _, c := range e.Changes {
+		listing.add(bounds, c)
+	}
+	return listing.Writes
+}
+
 // add lists a change that a client made, unless it is in an entry from before a split, and belongs to the other side.
 func (s *Salvaged) add(wanted keyspace.Bounds, c Change) {
 	if c.Swept || kv.IsFeedKey(c.Position, c.Key) {

@@ -1,0 +1,381 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/sim/fleetcheck"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories the watched span's keeper is in the third cell. Every story ends with the check that no acknowledged write
+// that waited is lost.
+
+func withKeepers(s fleetSettings) fleetSettings {
+	table := plainTable
+	table.Keeper = true
+	s.keepers, s.tables = true, []adminapi.TableSpec{table}
+	return s
+}
+
+// A checkout is a few callers who make one waiting write after another, all over the watched span.
+type checkout struct {
+	stopped   bool
+	confirmed int
+	failures  []kv.Code
+	slowest   time.Duration
+}
+
+func (sc *scene) startCheckout() *checkout {
+	c := new(checkout)
+	for range 4 {
+		caller := sc.shoppers.newShopper(nil)
+		var list *fleetcheck.List
+		var next func()
+		next = func() {
+			if c.stopped {
+				return
+			}
+			if list == nil || list.Writes >= 5 {
+				list = sc.listIn(sc.span())
+			}
+			p, began := caller.write(list, true), sc.now
+			p.fleet = sc.chronicle.Map
+			p.begin(3*time.Second, func(result kv.Result) {
+				if c.slowest = max(c.slowest, sc.now-began); result.Code == kv.OK {
+					c.confirmed++
+				} else {
+					c.failures = append(c.failures, result.Code)
+				}
+				sc.after(sc.around(5*ms, 1500*ms), next) // Now and then the span comes to rest.
+			})
+		}
+		next()
+	}
+	return c
+}
+
+// mustCheckOutFor is the promise that no waiting write fails, or takes over a second.
+func (sc *scene) mustCheckOutFor(d time.Duration, meanwhile func()) {
+	c := sc.startCheckout()
+	meanwhile()
+	sc.wait(d)
+	c.stopped = true
+	sc.wait(3500 * ms)
+	sc.must(c.confirmed > 0 && len(c.failures) == 0 && c.slowest < time.Second, "the waiting writes went %+v", *c)
+}
+
+func (sc *scene) waitedWrite() *purchase { return sc.shoppers.newShopper(nil).write(sc.listIn(sc.span()), true) }
+
+func (sc *scene) logReport(k fleet.Keeper) (report fleet.LogReport) {
+	sc.runActor(sc.site(k.Cell), func(t *actor.Task) {
+		for err := error(nil); report.Log == 0 || err != nil; t.Sleep(50 * ms) {
+			report, err = stream.ReportLog(t, k.Copy, sc.span())
+		}
+	})
+	return report
+}
+
+// rowsOfLog counts the rows that a log has in its cell, with its head.
+func (sc *scene) rowsOfLog(k fleet.Keeper) (count int) {
+	s, at := sc.site(k.Cell), stream.LogAddress(k.Copy).Position
+	sc.expect("the log's range had a leader", func() bool { return s.leaderOf(s.rangeAt(fleet.StreamTable, at)).up() })
+	store := s.leaderOf(s.rangeAt(fleet.StreamTable, at)).process.store
+	for row, err := range store.Within(keyspace.Bounds{Table: fleet.StreamTable, First: at, Last: at}, nil) {
+		if err == nil && !row.Gap && bytes.HasPrefix(row.Key, fmt.Appendf(nil, "{log-%d}", k.Table)) {
+			count++
+		}
+	}
+	return count
+}
+
+// leaveTail has the keeper alone confirm some writes.
+func (sc *scene) leaveTail(meanwhile func()) {
+	sc.part(sc.home, sc.standby)
+	sc.mustCheckOutFor(2*time.Second, meanwhile)
+}
+
+func (sc *scene) expectCut() fleet.RetiredCopy {
+	sc.expect("the cut was known", func() bool { s := sc.span(); return len(s.RetiredCopies) > 0 && !s.AwaitsCut() })
+	return sc.span().RetiredCopies[0]
+}
+
+func (sc *scene) mustHaveTakenTail() {
+	r := sc.expectCut()
+	sc.must(sc.span().WholeSince(0) && r.StreamedTo != 0 && r.Cut > r.StreamedTo, "the failover left %+v", r)
+	sc.serve(sc.write())
+}
+
+func nothing() {}
+
+func TestStoryWaitingWritesGoOnWithoutTheStandbyOrTheKeeper(t *testing.T) {
+	faults := map[string]func(*scene, *site){
+		"killed":  func(_ *scene, s *site) { s.each((*machine).cutPower) },
+		"paused":  func(_ *scene, s *site) { s.each((*machine).pause) },
+		"cut off": func(sc *scene, s *site) { sc.isolate(s) },
+	}
+	for name, strike := range faults {
+		for _, victim := range []string{"standby", "keeper"} {
+			t.Run(victim+" "+name, func(t *testing.T) {
+				tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+					sc.shoppers.running = sc.chance(0.5)
+					sc.mustCheckOutFor(10*time.Second, func() {
+						sc.wait(time.Second)
+						strike(sc, map[string]*site{"standby": sc.standby, "keeper": sc.third}[victim])
+					})
+				})
+			})
+		}
+	}
+}
+
+func TestStoryAFailoverTakesTheTailOfManyRanges(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		keeper := *sc.span().Keeper
+		sc.part(sc.home, sc.standby)
+		c := sc.startCheckout()
+		for range 3 {
+			sc.splitHomeRange(sc.span())
+		}
+		sc.fill(sc.span(), 3, kv.MaxValueSize-8) // These take several rows each.
+		sc.wait(time.Second)
+		sc.home.each((*machine).cutPower)
+		c.stopped = true
+		sc.must(c.confirmed > 0, "the waiting writes went %+v", *c)
+		f := sc.failOver(sc.home, anyLoss)
+		sc.must(f.Whole, "the failover stated %+v", f)
+		sc.mustHaveTakenTail()
+		sc.expect("the log was freed", func() bool { sc.wait(time.Second); return sc.rowsOfLog(keeper) == 0 })
+	})
+}
+
+func TestStoryWaitingWritesWorkAsSoonAsAFailoverHasOpenedTheirSpan(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.routes.detained = func(p *rangeCall) bool { // No backfill gets anywhere.
+			pull := pullIn(&p.cmd)
+			return pull != nil && pull.Page != nil
+		}
+		sc.loseRegionOf(sc.home)
+		sc.failOver(sc.home, anyLoss)
+		sc.serve(sc.write())
+		sc.mustCheckOutFor(5*time.Second, nothing)
+		sc.must(sc.span().Standby == nil, "the span has a standby already")
+	})
+}
+
+func TestStoryAFullKeeperConfirmsNothingUntilTheStandbyHasCaughtUp(t *testing.T) {
+	settings := withKeepers(plainFleet())
+	settings.logSize = 64 << 10
+	tellOfFleet(t, settings, func(sc *scene) {
+		keeper := *sc.span().Keeper
+		cut := sc.part(sc.home, sc.standby)
+		sc.serve(sc.waitedWrite())
+		sc.fill(sc.span(), 100, 4<<10)
+		report := sc.logReport(keeper)
+		sc.must(report.Full && report.Bytes < 200<<10, "the keeper reports %+v", report)
+		answer := sc.answerTo(sc.waitedWrite())
+		sc.must(answer.Code == kv.Interrupted, "a write that neither has was answered %v", answer.Code)
+		sc.serve(sc.write())
+
+		sc.routes.mend(cut)
+		sc.shoppers.running = false
+		sc.expect("the log was trimmed to its head", func() bool { sc.wait(time.Second); return sc.rowsOfLog(keeper) <= 1 })
+		sc.settle()
+		sc.leaveTail(nothing)
+	})
+}
+
+// onPromotion calls strike once, before any cell has acted on the watched span's next epoch.
+func (sc *scene) onPromotion(strike func()) {
+	before, struck := sc.span(), false
+	sc.learned = func(s fleet.Span) {
+		if s.ID == before.ID && s.Epoch > before.Epoch && !struck {
+			struck = true
+			sc.after(0, strike)
+		}
+	}
+}
+
+func TestStoryANewHomeWaitsForAKeeperThatDiesDuringTheFailover(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.leaveTail(nothing)
+		sc.home.each((*machine).cutPower)
+		sc.onPromotion(func() { sc.third.each((*machine).cutPower) })
+		sc.beginFailover(sc.home)
+		sc.expect("the standby was promoted", func() bool { return sc.span().Home.Cell == sc.standby.name })
+		sc.mustNotServe(sc.span().Home)
+		sc.third.each((*machine).start)
+		sc.mustHaveTakenTail()
+	})
+}
+
+func TestStoryAKeeperThatIsRestoredDuringTheFailoverLeavesTheNewHomeClosed(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		goBack := sc.third.prepareRestore()
+		sc.leaveTail(nothing)
+		sc.home.each((*machine).cutPower)
+		sc.onPromotion(goBack)
+		sc.beginFailover(sc.home)
+		sc.expect("the standby was promoted", func() bool { return sc.span().Home.Cell == sc.standby.name })
+		sc.wait(10 * time.Second)
+		sc.mustNotServe(sc.span().Home)
+		sc.stopHere()
+	})
+}
+
+func TestStoryAFailoverIsWholeAfterTheStandbysBacklogHasOverflowed(t *testing.T) {
+	tellOfFleet(t, withKeepers(withShortBacklog()), func(sc *scene) {
+		sc.leaveTail(func() { sc.fill(sc.span(), 100, 2<<10) })
+		sc.home.each((*machine).cutPower)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+	})
+}
+
+func TestStoryAKeeperThatHasMissedEntriesGoesOnButJoinsOnToNoStandby(t *testing.T) {
+	tellOfFleet(t, withKeepers(withShortBacklog()), func(sc *scene) {
+		keeper := *sc.span().Keeper
+		sc.part(sc.home, sc.standby)
+		cut := sc.part(sc.home, sc.third)
+		missed := sc.shoppers.newShopper(nil).write(sc.list, true)
+		sc.must(sc.answerTo(missed).Code == kv.Interrupted, "a write that neither has was confirmed")
+		sc.fill(sc.span(), 300, 2<<10)
+		for range 30 { // The range of that write overflows too.
+			sc.offer(kv.Command{Timeout: time.Second, Ops: sc.waitingWrite(0, 4<<10).Ops}, answerTally{})
+			sc.wait(20 * ms)
+		}
+		sc.routes.mend(cut)
+		sc.expect("a later write was confirmed", func() bool { return sc.answerTo(sc.waitedWrite()).Code == kv.OK })
+		sc.must(sc.answerTo(missed).Code == kv.Interrupted, "the retry of a write that neither has was confirmed")
+		report := sc.logReport(keeper)
+		sc.must(report.Start > sc.copiedUpTo(sc.span()), "the keeper reports %+v", report)
+	})
+}
+
+func TestStoryAHomeThatLacksWhatOnlyItsKeeperHasStaysClosed(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.shoppers.running = false
+		sc.holdMarksBack()
+		sc.wait(3 * time.Second)
+		cut := sc.part(sc.home, sc.standby)
+		goBack := sc.home.prepareRestore()
+		sc.mustCheckOutFor(time.Second, nothing)
+		goBack()
+		sc.routes.drop(cut)
+		sc.routes.mend(cut)
+		sc.wait(10 * time.Second)
+		sc.mustNotServe(sc.span().Home)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+	})
+}
+
+func TestStoryACellThatRestartsOpensOnceItsKeepersHaveCompared(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.leaveTail(nothing)
+		sc.routes.heal()
+		powerCycle(sc.home)
+		sc.mustTakeWriteWithin(10 * time.Second)
+	})
+}
+
+func TestStoryARestoredKeeperCountsOnlyOnceItHasCaughtUp(t *testing.T) {
+	for _, caughtUp := range []bool{false, true} {
+		t.Run(fmt.Sprint("caught up: ", caughtUp), func(t *testing.T) {
+			tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+				keeper, goBack := *sc.span().Keeper, sc.third.prepareRestore()
+				sc.leaveTail(nothing)
+				if !caughtUp {
+					sc.home.each((*machine).cutPower)
+				}
+				goBack()
+				sc.wait(5 * time.Second)
+				if !caughtUp {
+					sc.mustRefuse(sc.home, anyLoss, adminapi.CodeUnknownLoss)
+					return
+				}
+				sc.must(sc.logReport(keeper).Verified, "the keeper has not been verified")
+			})
+		})
+	}
+}
+
+func TestStoryAKeeperListsTheWritesThatAFailoverWentWithout(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.shoppers.running = false
+		sc.wait(3 * time.Second)
+		sc.part(sc.home, sc.standby)
+		span, answers := sc.span(), answerTally{}
+		const orders = 12 // They take several pages.
+		for i := range orders {
+			sc.offer(sc.waitingWrite(i, 100<<10), answers)
+		}
+		sc.expect("the writes were confirmed", func() bool { return answers[kv.OK] == orders })
+		sc.home.each((*machine).cutPower)
+		cut := sc.isolate(sc.third)
+		sc.wait(3 * time.Second)
+		_, err := sc.operator.awaitFailover(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true})
+		sc.must(err == nil, "the failover failed: %v", err)
+		sc.expectCut()
+		sc.routes.mend(cut)
+		sc.wait(5 * time.Second)
+		var keys []string
+		for cursor := new(fleet.SalvageCursor); cursor != nil; {
+			page, err := ask[fleet.SalvagePage](sc.third, fleet.MethodSalvage, cursor)
+			sc.must(err == nil && !page.Uncertain && !page.Partial, "a page of the salvage was uncertain, partial or refused: %v", err)
+			for _, w := range page.Writes {
+				keys = append(keys, string(w.Key))
+			}
+			cursor = page.Next
+		}
+		distinct := slices.Compact(slices.Sorted(slices.Values(keys)))
+		sc.must(len(keys) == orders && len(distinct) == orders && !sc.span().WholeSince(span.LossEpoch), "the keeper listed %q", keys)
+	})
+}
+
+func TestStoryAWriteThatWaitsOnTwoSaturatedLinksHoldsUpNoOther(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.shoppers.running = false
+		load := sc.loadSteadily(sc.span(), 50, 8<<10)
+		for _, r := range sc.routes.linking([]*site{sc.home}, sc.cells) {
+			r.rate = 64 << 10
+		}
+		sc.wait(5 * time.Second)
+		waiting, plain := answerTally{}, answerTally{}
+		write := sc.waitingWrite(0, 1)
+		write.Timeout = 3 * time.Second
+		sc.offer(write, waiting)
+		write = sc.waitingWrite(1, 1)
+		write.WaitRemote = false
+		sc.offer(write, plain)
+		sc.wait(200 * ms)
+		sc.must(plain[kv.OK] == 1 && len(waiting) == 0, "the plain write was answered %v, and the waiting one %v", plain, waiting)
+		sc.wait(5 * time.Second)
+		load.stopped = true
+		sc.wait(time.Second)
+		sc.must(waiting[kv.Interrupted] == 1 && load.served == load.offered, "the waiting write was answered %v, and the load went %+v", waiting, *load)
+	})
+}
+
+func TestStoryALagLimitGoesByTheKeeperToo(t *testing.T) {
+	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(2000))})
+		sc.settle()
+		sc.part(sc.home, sc.standby)
+		sc.mustCheckOutFor(4*time.Second, nothing)
+		sc.part(sc.home, sc.third)
+		sc.serve(sc.write())
+		sc.wait(2500 * ms)
+		answer := sc.answerTo(sc.write())
+		sc.must(answer.Code == kv.Lagging, "with neither in reach, a write was answered %v", answer.Code)
+	})
+}

@@ -1,0 +1,87 @@
+package spanmanager
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// A retiredLog is one span's part of a fleet.RetiredLog in this cell.
+type retiredLog struct {
+	fleet.RetiredLog
+	span fleet.Span
+}
+
+func (l retiredLog) start() *fleet.SalvageCursor {
+	return &fleet.SalvageCursor{Table: l.Table, From: l.span.First, InLog: true}
+}
+
+// cut returns how far the span is known to have the log's entries. That takes a failover whose new home went without the log,
+// and has not gone back since.
+func (l retiredLog) cut() (_ kv.Timestamp, known bool) {
+	for _, r := range l.span.RetiredCopies {
+		if r.Epoch == l.Epoch && r.Failover != 0 && r.CutKnown && !r.Uncertain && !r.Stray && !r.Whole && !l.span.Doubts(r) {
+			return r.Cut, true
+		}
+	}
+	return 0, false
+}
+
+// retiredLogsFrom returns, in order, those that end at or after a cursor.
+func (e *Manager) retiredLogsFrom(cursor fleet.SalvageCursor) (logs []retiredLog) {
+	for _, s := range e.logSpans() {
+		for _, r := range s.RetiredLogs {
+			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
+				logs = append(logs, retiredLog{r, s})
+			}
+		}
+	}
+	slices.SortStableFunc(logs, func(a, b retiredLog) int { return cmp.Compare(a.Table, b.Table) })
+	return logs
+}
+
+// salvageAll serves fleet.MethodSalvage. It lists the retired copies, and then the retired logs.
+func (e *Manager) salvageAll(t *actor.Task, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
+	if cursor.InLog {
+		return e.salvageLog(t, cursor)
+	}
+	page, err := e.salvage(t, cursor)
+	if logs := e.retiredLogsFrom(fleet.SalvageCursor{}); page.Next == nil && len(logs) > 0 {
+		page.Next = logs[0].start()
+	}
+	return page, err
+}
+
+func (e *Manager) salvageLog(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.SalvagePage, _ error) {
+	logs := e.retiredLogsFrom(cursor)
+	if len(logs) == 0 {
+		return page, nil
+	}
+	l := logs[0]
+	if l.Table != cursor.Table || l.span.First != cursor.From { // The map has changed since the last page.
+		cursor = *l.start()
+	}
+	report, err := stream.EndLog(t, l.Copy, l.span, 0)
+	if err != nil {
+		return page, err
+	}
+	cut, exact := l.cut()
+	if page.Writes, cursor.Place, err = stream.ListLog(t, l.Copy, l.span, cut, cursor.Place); err != nil {
+		return page, err
+	}
+	for i := range page.Writes {
+		page.Writes[i].Table, page.Writes[i].Epoch = l.span.Table, l.Epoch
+	}
+	page.Uncertain = !exact && len(page.Writes) > 0
+	page.Partial = exact && report.Start > cut && report.Through > cut
+	if cursor.Place != nil {
+		page.Next = &cursor
+	} else if len(logs) > 1 {
+		page.Next = logs[1].start()
+	}
+	return page, nil
+}
