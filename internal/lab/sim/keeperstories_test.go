@@ -228,7 +228,7 @@ func TestStoryAKeeperThatIsRestoredDuringTheFailoverLeavesTheNewHomeClosed(t *te
 		sc.expect("the standby was promoted", func() bool { return sc.span().Home.Cell == sc.standby.name })
 		sc.wait(10 * time.Second)
 		sc.mustNotServe(sc.span().Home)
-		sc.stopHere()
+		panic(stopped{}) // Only an operator can go on, by giving up writes that waited.
 	})
 }
 
