@@ -20,11 +20,15 @@ import (
 // In these stories the watched span's keeper is in the third cell. Every story ends with the check that no acknowledged write
 // that waited is lost.
 
-func withKeepers(s fleetSettings) fleetSettings {
-	table := plainTable
-	table.Keeper = true
-	s.keepers, s.tables = true, []adminapi.TableSpec{table}
-	return s
+func tellOfKeepers(t *testing.T, settings fleetSettings, story func(*scene)) {
+	settings.keepers = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
+		sc.settle()
+		sc.expect("the keeper was verified", func() bool { return sc.logReport(*sc.span().Keeper).Verified })
+		sc.wait(time.Second)
+		story(sc)
+	})
 }
 
 // A checkout is a few callers who make one waiting write after another, all over the watched span.
@@ -126,7 +130,7 @@ func TestStoryWaitingWritesGoOnWithoutTheStandbyOrTheKeeper(t *testing.T) {
 	for name, strike := range faults {
 		for _, victim := range []string{"standby", "keeper"} {
 			t.Run(victim+" "+name, func(t *testing.T) {
-				tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+				tellOfKeepers(t, plainFleet(), func(sc *scene) {
 					sc.shoppers.running = sc.chance(0.5)
 					sc.mustCheckOutFor(10*time.Second, func() {
 						sc.wait(time.Second)
@@ -139,7 +143,7 @@ func TestStoryWaitingWritesGoOnWithoutTheStandbyOrTheKeeper(t *testing.T) {
 }
 
 func TestStoryAFailoverTakesTheTailOfManyRanges(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		keeper := *sc.span().Keeper
 		sc.part(sc.home, sc.standby)
 		c := sc.startCheckout()
@@ -159,7 +163,7 @@ func TestStoryAFailoverTakesTheTailOfManyRanges(t *testing.T) {
 }
 
 func TestStoryWaitingWritesWorkAsSoonAsAFailoverHasOpenedTheirSpan(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.routes.detained = func(p *rangeCall) bool { // No backfill gets anywhere.
 			pull := pullIn(&p.cmd)
 			return pull != nil && pull.Page != nil
@@ -173,9 +177,9 @@ func TestStoryWaitingWritesWorkAsSoonAsAFailoverHasOpenedTheirSpan(t *testing.T)
 }
 
 func TestStoryAFullKeeperConfirmsNothingUntilTheStandbyHasCaughtUp(t *testing.T) {
-	settings := withKeepers(plainFleet())
+	settings := plainFleet()
 	settings.logSize = 64 << 10
-	tellOfFleet(t, settings, func(sc *scene) {
+	tellOfKeepers(t, settings, func(sc *scene) {
 		keeper := *sc.span().Keeper
 		cut := sc.part(sc.home, sc.standby)
 		sc.serve(sc.waitedWrite())
@@ -206,7 +210,7 @@ func (sc *scene) onPromotion(strike func()) {
 }
 
 func TestStoryANewHomeWaitsForAKeeperThatDiesDuringTheFailover(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.leaveTail(nothing)
 		sc.home.each((*machine).cutPower)
 		sc.onPromotion(func() { sc.third.each((*machine).cutPower) })
@@ -219,7 +223,7 @@ func TestStoryANewHomeWaitsForAKeeperThatDiesDuringTheFailover(t *testing.T) {
 }
 
 func TestStoryAKeeperThatIsRestoredDuringTheFailoverLeavesTheNewHomeClosed(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		goBack := sc.third.prepareRestore()
 		sc.leaveTail(nothing)
 		sc.home.each((*machine).cutPower)
@@ -233,7 +237,7 @@ func TestStoryAKeeperThatIsRestoredDuringTheFailoverLeavesTheNewHomeClosed(t *te
 }
 
 func TestStoryAFailoverIsWholeAfterTheStandbysBacklogHasOverflowed(t *testing.T) {
-	tellOfFleet(t, withKeepers(withShortBacklog()), func(sc *scene) {
+	tellOfKeepers(t, withShortBacklog(), func(sc *scene) {
 		sc.leaveTail(func() { sc.fill(sc.span(), 100, 2<<10) })
 		sc.home.each((*machine).cutPower)
 		sc.failOver(sc.home, anyLoss)
@@ -242,7 +246,7 @@ func TestStoryAFailoverIsWholeAfterTheStandbysBacklogHasOverflowed(t *testing.T)
 }
 
 func TestStoryAKeeperThatHasMissedEntriesGoesOnButJoinsOnToNoStandby(t *testing.T) {
-	tellOfFleet(t, withKeepers(withShortBacklog()), func(sc *scene) {
+	tellOfKeepers(t, withShortBacklog(), func(sc *scene) {
 		keeper := *sc.span().Keeper
 		sc.part(sc.home, sc.standby)
 		cut := sc.part(sc.home, sc.third)
@@ -262,7 +266,7 @@ func TestStoryAKeeperThatHasMissedEntriesGoesOnButJoinsOnToNoStandby(t *testing.
 }
 
 func TestStoryAHomeThatLacksWhatOnlyItsKeeperHasStaysClosed(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.shoppers.running = false
 		sc.holdMarksBack()
 		sc.wait(3 * time.Second)
@@ -280,7 +284,7 @@ func TestStoryAHomeThatLacksWhatOnlyItsKeeperHasStaysClosed(t *testing.T) {
 }
 
 func TestStoryACellThatRestartsOpensOnceItsKeepersHaveCompared(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.leaveTail(nothing)
 		sc.routes.heal()
 		powerCycle(sc.home)
@@ -291,7 +295,7 @@ func TestStoryACellThatRestartsOpensOnceItsKeepersHaveCompared(t *testing.T) {
 func TestStoryARestoredKeeperCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 	for _, caughtUp := range []bool{false, true} {
 		t.Run(fmt.Sprint("caught up: ", caughtUp), func(t *testing.T) {
-			tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+			tellOfKeepers(t, plainFleet(), func(sc *scene) {
 				keeper, goBack := *sc.span().Keeper, sc.third.prepareRestore()
 				sc.leaveTail(nothing)
 				if !caughtUp {
@@ -310,7 +314,7 @@ func TestStoryARestoredKeeperCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 }
 
 func TestStoryAKeeperListsTheWritesThatAFailoverWentWithout(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.shoppers.running = false
 		sc.wait(3 * time.Second)
 		sc.part(sc.home, sc.standby)
@@ -343,7 +347,7 @@ func TestStoryAKeeperListsTheWritesThatAFailoverWentWithout(t *testing.T) {
 }
 
 func TestStoryAWriteThatWaitsOnTwoSaturatedLinksHoldsUpNoOther(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.shoppers.running = false
 		load := sc.loadSteadily(sc.span(), 50, 8<<10)
 		for _, r := range sc.routes.linking([]*site{sc.home}, sc.cells) {
@@ -367,7 +371,7 @@ func TestStoryAWriteThatWaitsOnTwoSaturatedLinksHoldsUpNoOther(t *testing.T) {
 }
 
 func TestStoryALagLimitGoesByTheKeeperToo(t *testing.T) {
-	tellOfFleet(t, withKeepers(plainFleet()), func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(2000))})
 		sc.settle()
 		sc.part(sc.home, sc.standby)
