@@ -37,7 +37,7 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} has dead nodes. Start them, or drain and remove them."
       - alert: CellstoneProblem
-        expr: max by (cell, code) (cellstone_problem{code=~"certificate_expired|clock_offset|joining|missed_split|no_spare_domain|no_standby|node_restarting|node_sick|node_stuck|policy_holds_back|policy_suspended|renewal_overdue|repair_held|shard_closed|time_in_doubt|unconfirmed|unsalvaged|waiting_for_peers"})
+        expr: max by (cell, code) (cellstone_problem{code=~"certificate_expired|clock_offset|joining|keeper_full|missed_split|no_keeper|no_spare_domain|no_standby|node_restarting|node_sick|node_stuck|policy_holds_back|policy_suspended|renewal_overdue|repair_held|shard_closed|time_in_doubt|unconfirmed|unsalvaged|waiting_for_peers"})
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -69,6 +69,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.standby }} fell too far behind {{ $labels.home }}, and must be backfilled again."
+      - alert: CellstoneKeeperFilling
+        expr: max by (cell) (cellstone_keeper_log_bytes) > 2 * 2^30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A keeper's log in {{ $labels.cell }} is over half full, because its span has no working standby. Once it is full, writes that wait stall. See: cellstone spans"
       - alert: CellstoneNoRoomForFailover
         expr: max by (lost) (cellstone_failover_room{room="no"})
         for: 10m

@@ -76,6 +76,8 @@ tests:
       - {series: 'cellstone_stream_possible_loss_seconds{home="a",standby="b"}', values: 0+5x30}
       - {series: 'cellstone_stream_possible_loss_seconds{home="b",standby="a"}', values: 0x9 Inf Inf Inf Inf Inf Inf}
       - {series: 'cellstone_stream_broken{home="a",standby="b"}', values: 0x9 1x20}
+      - {series: 'cellstone_keeper_log_bytes{cell="a"}', values: 0x9 3000000000x20}
+      - {series: 'cellstone_keeper_log_bytes{cell="b"}', values: 2000000000x30}
       - {series: 'cellstone_failover_room{lost="a",room="no"}', values: 1x30}
       - {series: 'cellstone_failover_room{lost="b",room="unproven"}', values: 1x30}
       - {series: 'cellstone_problem{code="no_standby"}', values: 1x30}
@@ -87,6 +89,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="CellstoneLagging"}', value: 2}
           - {labels: '{alertname="CellstoneStreamBroken"}', value: 1}
+          - {labels: '{alertname="CellstoneKeeperFilling"}', value: 1}
           - {labels: '{alertname="CellstoneNoRoomForFailover"}', value: 1}
           - {labels: '{alertname="CellstoneProblem"}', value: 1}
 

@@ -78,7 +78,9 @@ func (sc *scene) mustCheckOutFor(d time.Duration, meanwhile func()) {
 	sc.must(c.confirmed > 0 && len(c.failures) == 0 && c.slowest < time.Second, "the waiting writes went %+v", *c)
 }
 
-func (sc *scene) waitedWrite() *purchase { return sc.shoppers.newShopper(nil).write(sc.listIn(sc.span()), true) }
+func (sc *scene) waitedWrite() *purchase {
+	return sc.shoppers.newShopper(nil).write(sc.listIn(sc.span()), true)
+}
 
 func (sc *scene) logReport(k fleet.Keeper) (report fleet.LogReport) {
 	sc.runActor(sc.site(k.Cell), func(t *actor.Task) {
@@ -119,6 +121,14 @@ func (sc *scene) mustHaveTakenTail() {
 	sc.serve(sc.write())
 }
 
+// overflowWatchedRange writes three times a short backlog, slowly enough for a keeper that is in reach.
+func (sc *scene) overflowWatchedRange() {
+	for range 48 {
+		sc.offer(kv.Command{Timeout: time.Second, Ops: sc.waitingWrite(0, 2<<10).Ops}, answerTally{})
+		sc.wait(100 * ms)
+	}
+}
+
 func nothing() {}
 
 func TestStoryWaitingWritesGoOnWithoutTheStandbyOrTheKeeper(t *testing.T) {
@@ -143,14 +153,16 @@ func TestStoryWaitingWritesGoOnWithoutTheStandbyOrTheKeeper(t *testing.T) {
 }
 
 func TestStoryAFailoverTakesTheTailOfManyRanges(t *testing.T) {
-	tellOfKeepers(t, plainFleet(), func(sc *scene) {
+	settings := plainFleet()
+	settings.makeRoomForLargeRequests()
+	tellOfKeepers(t, settings, func(sc *scene) {
 		keeper := *sc.span().Keeper
 		sc.part(sc.home, sc.standby)
 		c := sc.startCheckout()
 		for range 3 {
 			sc.splitHomeRange(sc.span())
 		}
-		sc.fill(sc.span(), 3, kv.MaxValueSize-8) // These take several rows each.
+		sc.fill(sc.span(), 1, kv.MaxValueSize) // Its batch takes two rows.
 		sc.wait(time.Second)
 		sc.home.each((*machine).cutPower)
 		c.stopped = true
@@ -186,14 +198,16 @@ func TestStoryAFullKeeperConfirmsNothingUntilTheStandbyHasCaughtUp(t *testing.T)
 		sc.fill(sc.span(), 100, 4<<10)
 		report := sc.logReport(keeper)
 		sc.must(report.Full && report.Bytes < 200<<10, "the keeper reports %+v", report)
-		answer := sc.answerTo(sc.waitedWrite())
-		sc.must(answer.Code == kv.Interrupted, "a write that neither has was answered %v", answer.Code)
+		answers := answerTally{}
+		sc.offer(sc.waitingWrite(0, 1), answers)
 		sc.serve(sc.write())
+		sc.wait(time.Second)
+		sc.must(len(answers) == 0, "a write that neither has was answered %v", answers)
 
 		sc.routes.mend(cut)
 		sc.shoppers.running = false
+		sc.expect("the write was confirmed", func() bool { return answers[kv.OK] == 1 })
 		sc.expect("the log was trimmed to its head", func() bool { sc.wait(time.Second); return sc.rowsOfLog(keeper) <= 1 })
-		sc.settle()
 		sc.leaveTail(nothing)
 	})
 }
@@ -238,7 +252,7 @@ func TestStoryAKeeperThatIsRestoredDuringTheFailoverLeavesTheNewHomeClosed(t *te
 
 func TestStoryAFailoverIsWholeAfterTheStandbysBacklogHasOverflowed(t *testing.T) {
 	tellOfKeepers(t, withShortBacklog(), func(sc *scene) {
-		sc.leaveTail(func() { sc.fill(sc.span(), 100, 2<<10) })
+		sc.leaveTail(func() { sc.overflowWatchedRange() })
 		sc.home.each((*machine).cutPower)
 		sc.failOver(sc.home, anyLoss)
 		sc.mustHaveTakenTail()
@@ -252,11 +266,7 @@ func TestStoryAKeeperThatHasMissedEntriesGoesOnButJoinsOnToNoStandby(t *testing.
 		cut := sc.part(sc.home, sc.third)
 		missed := sc.shoppers.newShopper(nil).write(sc.list, true)
 		sc.must(sc.answerTo(missed).Code == kv.Interrupted, "a write that neither has was confirmed")
-		sc.fill(sc.span(), 300, 2<<10)
-		for range 30 { // The range of that write overflows too.
-			sc.offer(kv.Command{Timeout: time.Second, Ops: sc.waitingWrite(0, 4<<10).Ops}, answerTally{})
-			sc.wait(20 * ms)
-		}
+		sc.overflowWatchedRange()
 		sc.routes.mend(cut)
 		sc.expect("a later write was confirmed", func() bool { return sc.answerTo(sc.waitedWrite()).Code == kv.OK })
 		sc.must(sc.answerTo(missed).Code == kv.Interrupted, "the retry of a write that neither has was confirmed")
@@ -296,6 +306,8 @@ func TestStoryARestoredKeeperCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 	for _, caughtUp := range []bool{false, true} {
 		t.Run(fmt.Sprint("caught up: ", caughtUp), func(t *testing.T) {
 			tellOfKeepers(t, plainFleet(), func(sc *scene) {
+				sc.shoppers.running = false // The cell is a standby too, whose readers would see it go back.
+				sc.wait(3 * time.Second)
 				keeper, goBack := *sc.span().Keeper, sc.third.prepareRestore()
 				sc.leaveTail(nothing)
 				if !caughtUp {
@@ -325,12 +337,13 @@ func TestStoryAKeeperListsTheWritesThatAFailoverWentWithout(t *testing.T) {
 		}
 		sc.expect("the writes were confirmed", func() bool { return answers[kv.OK] == orders })
 		sc.home.each((*machine).cutPower)
-		cut := sc.isolate(sc.third)
+		sc.routes.detained = func(p *rangeCall) bool { return p.callsMethod("log-report") }
 		sc.wait(3 * time.Second)
-		_, err := sc.operator.awaitFailover(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true})
+		sc.mustRefuse(sc.home, anyLoss, adminapi.CodeKeeperUnreachable)
+		_, err := sc.operator.awaitFailover(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true})
 		sc.must(err == nil, "the failover failed: %v", err)
 		sc.expectCut()
-		sc.routes.mend(cut)
+		sc.routes.detained = nil
 		sc.wait(5 * time.Second)
 		var keys []string
 		for cursor := new(fleet.SalvageCursor); cursor != nil; {

@@ -231,6 +231,10 @@ func (p *rangeCall) witness(at *machine, arrived time.Duration, result kv.Result
 	case result.Code != kv.OK || g == nil:
 	case op.Kind == kv.Call && p.cmd.Table == cell.GroupTable && p.site == g.directory:
 		g.overhear(result.Items[0].Value, arrived)
+	case op.Kind == kv.Control && g.settings.keepers && controlIn(&p.cmd).Keep != nil:
+		deflated, _ := eval.ParseAnswer(result, new(eval.Kept))
+		entries, _ := eval.Inflate(deflated)
+		g.chronicle.Logged(entries)
 	case op.Kind == kv.Control && p.site == p.to:
 		_, notApplied := eval.ParseAnswer(result, &applied)
 		_, notBackfilled := eval.ParseAnswer(result, &backfilled)

@@ -78,6 +78,8 @@ type CellStatus struct {
 	Homes    int    `json:"homes,omitempty"`  // Spans.
 	Standbys int    `json:"standbys,omitempty"`
 
+	LargestLog uint64 `json:"largest_log_bytes,omitempty"` // Among the spans whose keeper it is.
+
 	// Unleased says that the cell answers, but that neither the directory nor one of its standbys does, so nobody
 	// seems able to renew its leases.
 	Unleased bool `json:"unleased,omitempty"`

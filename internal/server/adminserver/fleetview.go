@@ -142,6 +142,9 @@ func (c *fleetView) summarize(member fleet.Cell) adminapi.CellStatus {
 		if s.Standby != nil && s.Standby.Cell == member.Name {
 			summary.Standbys++
 		}
+		if s.Keeper != nil && s.Keeper.Cell == member.Name {
+			summary.LargestLog = max(summary.LargestLog, c.LogBytes[s.ID])
+		}
 	}
 	return summary
 }

@@ -196,6 +196,13 @@ func (c *Chronicle) Copied(to keyspace.TableID, shipments []byte) {
 	}
 }
 
+// Logged notes the writes in entries that a keeper has received.
+func (c *Chronicle) Logged(entries []byte) {
+	for _, w := range c.marked(entries) {
+		w.logged = true
+	}
+}
+
 // A Loss counts the writes that failovers dropped, of those that anyone was shown.
 type Loss struct{ Dropped, Reapplied int }
 

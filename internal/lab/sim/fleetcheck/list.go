@@ -75,6 +75,7 @@ type Write struct {
 	heard     *answer   // One of those, if it reached the writer.
 	repeats   []*answer // To the retries that were given the first answer again.
 	copies    []keyspace.TableID
+	logged    bool // A keeper has received it.
 }
 
 // NewWrite starts a write.

@@ -16,6 +16,7 @@ var (
 	unleased = gauge("cell_unleased", "1 if the cell answers, but neither the directory nor one of its standbys does.", "cell")
 	nodes    = gauge("cell_nodes", "Nodes, by the cell's judgment of them.", "cell", "state")
 	busy     = gauge("cell_busy_ratio", "How busy the cell's busiest node is.", "cell")
+	logBytes = gauge("keeper_log_bytes", "The largest log that the cell has as a keeper.", "cell")
 	problems = gauge("problem", "1 for each kind of problem that the status lists.", "cell", "code")
 	room     = gauge("failover_room", "1, with whether the load of a lost cell or region would fit elsewhere: yes, unproven or no.", "lost", "room")
 
@@ -58,6 +59,7 @@ func (s scrape) cell(c adminapi.CellStatus) {
 	s.add(canLose, float64(c.CanLose), c.Name)
 	if c.Duty != "" { // A cell that stands alone has no spans.
 		s.add(homes, float64(c.Homes), c.Name)
+		s.add(logBytes, float64(c.LargestLog), c.Name)
 		s.add(unleased, oneIf(c.Unleased), c.Name)
 	}
 	if c.Load != nil {
