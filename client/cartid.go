@@ -12,12 +12,22 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// newCartID makes an id that belongs to one of the chosen cell's usable shards.
-func (s *inventoryState) newCartID(d *inventoryDriver) (inventory.CartID, error) {
+// newCartID makes an id that belongs to one of a cell's usable shards, or to a customer's there. With no cell it chooses one.
+func (s *inventoryState) newCartID(d *inventoryDriver, cell string, customer *string) (_ inventory.CartID, err error) {
 	if s.router.closed.Load() {
 		return inventory.CartID{}, reasonClosed.as(ErrRefused)
 	}
-	usable, err := s.cells.choose(d.ctx, d.deadline)
+	var usable []inventory.Shard
+	if cell == "" {
+		usable, err = s.cells.choose(d.ctx, d.deadline)
+	} else {
+		usable, err = s.layout().ShardsOf(cell)
+	}
+	if err == nil && customer != nil {
+		own := inventory.Shard{}
+		own, err = s.layout().ShardOfCustomer(usable[0].Cell, *customer)
+		usable = []inventory.Shard{own}
+	}
 	if err != nil {
 		return inventory.CartID{}, err
 	}

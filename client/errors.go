@@ -64,6 +64,9 @@ type Error struct {
 	Item      string
 	Available int64
 
+	// FailedOp is which of a cart's operations on a [Customer]'s keys has failed, with the code "condition_failed".
+	FailedOp int
+
 	cause error // The context's error, if that ended the call, or else a more exact outcome.
 }
 

@@ -285,11 +285,7 @@ func (p *feedPart) page() (changefeed.Page, error) {
 	}
 	result := kv.Result{Epoch: p.result.Epoch}
 	for _, item := range p.result.Items {
-		row := storedItem(item)
-		if !item.Expires.IsZero() {
-			row.Expires = kv.TimestampOf(item.Expires)
-		}
-		result.Items = append(result.Items, row)
+		result.Items = append(result.Items, storedItem(item))
 	}
 	if p.result.More {
 		rest, after, _ := p.result.Cursor.parse() // The client has just made it.

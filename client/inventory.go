@@ -84,12 +84,21 @@ type Stock struct {
 
 // NewCartID returns an id for a new cart. It stores nothing. The cart will live in the first cell of [Config.Addrs] that
 // answers and can take carts, or else in any other, preferably of the same region. Ids avoid a cell within a second of its death.
-func (inv *Inventory) NewCartID(ctx context.Context) (string, error) {
-	d, err := inv.begin(ctx, "")
+// With [InCell] it lives in that cell's shards, wherever they are, and whether or not they answer.
+func (inv *Inventory) NewCartID(ctx context.Context, opts ...Option) (string, error) {
+	return inv.newCartID(ctx, nil, opts)
+}
+
+func (inv *Inventory) newCartID(ctx context.Context, customer *string, opts []Option) (string, error) {
+	cell, err := onlyOption(opts, optionCell, "NewCartID takes only the option InCell")
 	if err != nil {
 		return "", err
 	}
-	id, err := d.state.newCartID(d)
+	d, err := inv.begin(ctx, cell.text)
+	if err != nil {
+		return "", err
+	}
+	id, err := d.state.newCartID(d, cell.text, customer)
 	if err != nil {
 		return "", d.explain(err)
 	}
@@ -105,28 +114,36 @@ func (inv *Inventory) Hold(ctx context.Context, id string, lines []Line, holdFor
 }
 
 // Place makes a cart an order, and stores the shop's own text with it. With no lines it takes those that are held.
-// It takes [WaitRemote].
+// It takes [WaitRemote]. In a durable inventory it needs the lines, and always waits.
 func (inv *Inventory) Place(ctx context.Context, id string, lines []Line, order []byte, opts ...Option) (Cart, error) {
+	return inv.place(ctx, id, lines, order, nil, opts)
+}
+
+func (inv *Inventory) place(ctx context.Context, id string, lines []Line, order []byte, keys []inventory.KeyOp, opts []Option) (Cart, error) {
 	wait, err := onlyOption(opts, optionWaitRemote, "Place takes only the option WaitRemote; the cart's id makes it safe to repeat")
 	if err != nil {
 		return Cart{}, err
 	}
 	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Place(d, id, plainLines(lines), order, wait == WaitRemote())
+		return d.state.protocol.Place(d, id, plainLines(lines), order, wait == WaitRemote(), keys...)
 	})
 }
 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a call
 // whose outcome was unknown from taking effect later.
 //
-// It takes [WaitRemote], and waits for the standby anyway if the order was placed with that, or has been archived.
+// It takes [WaitRemote], and waits for the standby anyway if the inventory is durable, or the order waited or has been archived.
 func (inv *Inventory) Cancel(ctx context.Context, id string, opts ...Option) (Cart, error) {
+	return inv.cancel(ctx, id, nil, opts)
+}
+
+func (inv *Inventory) cancel(ctx context.Context, id string, keys []inventory.KeyOp, opts []Option) (Cart, error) {
 	wait, err := onlyOption(opts, optionWaitRemote, "Cancel takes only the option WaitRemote; the cart's id makes it safe to repeat")
 	if err != nil {
 		return Cart{}, err
 	}
 	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Cancel(d, id, wait == WaitRemote())
+		return d.state.protocol.Cancel(d, id, wait == WaitRemote(), keys...)
 	})
 }
 

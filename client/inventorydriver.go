@@ -71,7 +71,11 @@ func (d *inventoryDriver) IsSilent(key []byte) bool {
 }
 
 func storedItem(item Item) kv.Item {
-	return kv.Item{Found: item.Found, Key: []byte(item.Key), Value: item.Value, Version: kv.Version(item.Version)}
+	row := kv.Item{Found: item.Found, Key: []byte(item.Key), Value: item.Value, Version: kv.Version(item.Version)}
+	if !item.Expires.IsZero() {
+		row.Expires = kv.TimestampOf(item.Expires)
+	}
+	return row
 }
 
 // storeCodeOf returns a node's code that has the same outcome as an error, and calls for the same reaction.
@@ -159,7 +163,7 @@ func inventoryError(err error) *Error {
 	if !ok {
 		return err.(*Error)
 	}
-	failure := &Error{Outcome: outcomes[e.Code.Outcome()], Code: string(e.Code), Message: e.Detail, Item: e.Item, Available: e.Available}
+	failure := &Error{Outcome: outcomes[e.Code.Outcome()], Code: string(e.Code), Message: e.Detail, Item: e.Item, Available: e.Available, FailedOp: e.FailedOp}
 	switch {
 	case e.Code == inventory.SoldOut:
 		failure.cause = ErrSoldOut

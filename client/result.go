@@ -135,12 +135,9 @@ func resultOf(res *kv.Result, from *rangeQueue, copyValues bool) Result {
 		out.Lag = 0
 	}
 	for i, it := range res.Items {
-		out.Items[i] = Item{Found: it.Found, Key: string(it.Key), Value: it.Value, Version: Version(it.Version)}
+		out.Items[i] = itemOf(it)
 		if copyValues && it.Value != nil {
 			out.Items[i].Value = append(room, it.Value...)
-		}
-		if it.Expires != 0 {
-			out.Items[i].Expires = time.UnixMicro(int64(it.Expires))
 		}
 	}
 	out.takeCursor()
@@ -148,4 +145,12 @@ func resultOf(res *kv.Result, from *rangeQueue, copyValues bool) Result {
 		out.Item = out.Items[0]
 	}
 	return out
+}
+
+func itemOf(row kv.Item) Item {
+	item := Item{Found: row.Found, Key: string(row.Key), Value: row.Value, Version: Version(row.Version)}
+	if row.Expires != 0 {
+		item.Expires = time.UnixMicro(int64(row.Expires))
+	}
+	return item
 }

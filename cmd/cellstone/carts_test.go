@@ -27,6 +27,7 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.run("cart", "new").fails(2, "unknown_inventory")
 	sh.ok("inventory", "create", "default")
 	sh.subtest("the command line", testCartCommands)
+	sh.subtest("a customer's keys", testCustomersKeys)
 	sh.subtest("JSON", testCartsInJSON)
 	sh.subtest("gRPC", testCartsInGRPC)
 	sh.subtest("Redis", testCartsInRedis)
@@ -69,6 +70,29 @@ func testCartCommands(sh shell) {
 	sh.ok("stock", "get", "mug").has(`{"available": 0, "exact": true}`)
 }
 
+func testCustomersKeys(sh shell) {
+	sh.ok("inventory", "create", "wide", "--shards=32", "--wait-remote")
+	in := func(args ...string) []string { return append(args, "--inventory=wide") }
+	newCart := func(customer string) string {
+		return sh.ok(in("cart", "new", "--customer="+customer, "--cell=west-1")...).says("west-1/").object()["id"].(string)
+	}
+	place := func(id string, more ...string) reply {
+		return sh.run(in(append([]string{"cart", "place", id, "mug=1", "--customer=81"}, more...)...)...)
+	}
+	sh.ok(in("stock", "add", "mug", "--by=10")...)
+	first, second := newCart("81"), newCart("81")
+	place(first, "--put-if-absent=payment/77=auth=9", "--add=mugs=1", "--max=1", "--ttl=24h").exits(0).has(`{"state": "placed"}`)
+	place(second, "--put=payment/78=auth", "--add=mugs=1", "--max=1", "--ttl=24h").exits(1).has(`{"reason": "condition_failed", "failed_op": 1}`)
+	place(second, "--add=mugs=1").fails(2, "bad_request").says("needs a ttl")
+	place(second, "--max=1").fails(2, "bad_usage")
+	place(newCart("82"), "--delete=mugs").fails(2, "bad_request").says("are in shard")
+	sh.run(in("cart", "new", "--cell=mars-1")...).fails(2, "unknown_cell")
+	sh.ok(in("cart", "key", "payment/77", "--customer=81", "--cell=west-1")...).has(`{"value": "auth=9"}`)
+	sh.run(in("cart", "key", "payment/78", "--customer=81", "--cell=west-1")...).exits(1)
+	sh.ok(in("cart", "cancel", first, "--customer=81", "--if-value=mugs=1", "--delete=mugs")...)
+	place(second, "--if-absent=mugs").exits(0)
+}
+
 func testCartsInJSON(sh shell) {
 	addr, token := sh.listenerIn("west-1")
 	post := func(method, format string, args ...any) reply {
@@ -100,6 +124,13 @@ func testCartsInJSON(sh shell) {
 	post("InventoryService/GetStock", `{"item": "pen"}`).has(`{"available": "1"}`)
 	post("InventoryService/AddStock", `{"item": "pen", "by": -2}`).has(`{"applied": false, "reason": "sold_out", "available": "1"}`)
 	post("InventoryService/Cancel", `{"id": %q}`, id).has(`{"state": "canceled"}`)
+
+	id = post("InventoryService/NewCartId", `{"customer": "81", "cell": "east-1"}`).says("east-1/").object()["id"]
+	const limited = `{"id": %q, "lines": [{"item": "pen", "quantity": 1}], "customer": "81", "ops": [{"add": {"key": "pens", "by": 1, "max": %d, "ttl": "60s"}}]}`
+	post("InventoryService/Place", limited, id, 0).exits(200).has(`{"applied": false, "reason": "condition_failed", "failed_op": 0}`)
+	post("InventoryService/Place", limited, id, 1).has(`{"state": "placed"}`)
+	post("InventoryService/Cancel", `{"id": %q, "customer": "81", "ops": [{"get": {"key": "pens"}}]}`, id).exits(400)
+	post("InventoryService/GetKey", `{"customer": "81", "cell": "east-1", "key": "pens"}`).has(`{"item": {"found": true, "value": "1"}}`)
 }
 
 func testCartsInGRPC(sh shell) {

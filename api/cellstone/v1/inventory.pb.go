@@ -77,8 +77,12 @@ func (x *Line) GetQuantity() int64 {
 }
 
 type NewCartIdRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inventory     string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// Make a cart that can use this customer's keys.
+	Customer string `protobuf:"bytes,2,opt,name=customer,proto3" json:"customer,omitempty"`
+	// Make it in this cell's shards, whether or not they answer. Each cell has its own keys for a customer.
+	Cell          string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +120,20 @@ func (*NewCartIdRequest) Descriptor() ([]byte, []int) {
 func (x *NewCartIdRequest) GetInventory() string {
 	if x != nil {
 		return x.Inventory
+	}
+	return ""
+}
+
+func (x *NewCartIdRequest) GetCustomer() string {
+	if x != nil {
+		return x.Customer
+	}
+	return ""
+}
+
+func (x *NewCartIdRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
 	}
 	return ""
 }
@@ -238,13 +256,17 @@ type PlaceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// With none, the cart's held lines are placed.
+	// With none, the cart's held lines are placed. A durable inventory needs them.
 	Lines []*Line `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
 	// The shop's own data, of up to 64 KiB. Set at most one of these.
 	Order      string `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
 	OrderBytes []byte `protobuf:"bytes,5,opt,name=order_bytes,json=orderBytes,proto3" json:"order_bytes,omitempty"`
 	// Answer only once the standby has the order, so that it survives a cell that never returns.
-	WaitRemote    bool `protobuf:"varint,6,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	WaitRemote bool `protobuf:"varint,6,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// Up to 8 of check, put, delete and add, on the customer's keys. They take effect once, with the order.
+	// One that may create a key needs a ttl, of at most 30 days. The id must have been made for the customer.
+	Customer      string `protobuf:"bytes,7,opt,name=customer,proto3" json:"customer,omitempty"`
+	Ops           []*Op  `protobuf:"bytes,8,rep,name=ops,proto3" json:"ops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,12 +343,29 @@ func (x *PlaceRequest) GetWaitRemote() bool {
 	return false
 }
 
+func (x *PlaceRequest) GetCustomer() string {
+	if x != nil {
+		return x.Customer
+	}
+	return ""
+}
+
+func (x *PlaceRequest) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
 type CancelRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Answer only once the standby has the cancel. That is so anyway if the order waited, or has been archived.
-	WaitRemote    bool `protobuf:"varint,3,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// Answer only once the standby has the cancel. That is so anyway if the inventory is durable, or the order waited or has been archived.
+	WaitRemote bool `protobuf:"varint,3,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// As for Place. They take effect only if an order is canceled.
+	Customer      string `protobuf:"bytes,4,opt,name=customer,proto3" json:"customer,omitempty"`
+	Ops           []*Op  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +421,142 @@ func (x *CancelRequest) GetWaitRemote() bool {
 	return false
 }
 
+func (x *CancelRequest) GetCustomer() string {
+	if x != nil {
+		return x.Customer
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
+type GetKeyRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Customer  string                 `protobuf:"bytes,2,opt,name=customer,proto3" json:"customer,omitempty"`
+	// Required. A cart's id begins with its cell and a slash.
+	Cell string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Set one of these.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes      []byte `protobuf:"bytes,5,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyRequest) Reset() {
+	*x = GetKeyRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyRequest) ProtoMessage() {}
+
+func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetKeyRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *GetKeyRequest) GetCustomer() string {
+	if x != nil {
+		return x.Customer
+	}
+	return ""
+}
+
+func (x *GetKeyRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *GetKeyRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *GetKeyRequest) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+type GetKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Item          *Item                  `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyResponse) Reset() {
+	*x = GetKeyResponse{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyResponse) ProtoMessage() {}
+
+func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
+func (*GetKeyResponse) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetKeyResponse) GetItem() *Item {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
 type GetCartRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inventory     string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -392,7 +567,7 @@ type GetCartRequest struct {
 
 func (x *GetCartRequest) Reset() {
 	*x = GetCartRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +579,7 @@ func (x *GetCartRequest) String() string {
 func (*GetCartRequest) ProtoMessage() {}
 
 func (x *GetCartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +592,7 @@ func (x *GetCartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCartRequest.ProtoReflect.Descriptor instead.
 func (*GetCartRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{6}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetCartRequest) GetInventory() string {
@@ -452,18 +627,20 @@ type CartResponse struct {
 	Duplicate bool `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// After GetCart: the cart's cell was failed over, and later changes may be missing until its shard reopens.
 	ShardClosed *bool `protobuf:"varint,9,opt,name=shard_closed,json=shardClosed,proto3,oneof" json:"shard_closed,omitempty"`
-	// If not applied: "sold_out", "cart_ended", or after GetCart "cart_not_found".
+	// If not applied: "sold_out", "cart_ended", "condition_failed", or after GetCart "cart_not_found".
 	Reason *string `protobuf:"bytes,10,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	// If sold out: the item, and how many of its units are in no cart.
-	Item          *string `protobuf:"bytes,11,opt,name=item,proto3,oneof" json:"item,omitempty"`
-	Available     *int64  `protobuf:"varint,12,opt,name=available,proto3,oneof" json:"available,omitempty"`
+	Item      *string `protobuf:"bytes,11,opt,name=item,proto3,oneof" json:"item,omitempty"`
+	Available *int64  `protobuf:"varint,12,opt,name=available,proto3,oneof" json:"available,omitempty"`
+	// If a condition failed: the index of its op.
+	FailedOp      *int32 `protobuf:"varint,13,opt,name=failed_op,json=failedOp,proto3,oneof" json:"failed_op,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CartResponse) Reset() {
 	*x = CartResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +652,7 @@ func (x *CartResponse) String() string {
 func (*CartResponse) ProtoMessage() {}
 
 func (x *CartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +665,7 @@ func (x *CartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartResponse.ProtoReflect.Descriptor instead.
 func (*CartResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{7}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CartResponse) GetId() string {
@@ -575,6 +752,13 @@ func (x *CartResponse) GetAvailable() int64 {
 	return 0
 }
 
+func (x *CartResponse) GetFailedOp() int32 {
+	if x != nil && x.FailedOp != nil {
+		return *x.FailedOp
+	}
+	return 0
+}
+
 type AddStockRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -589,7 +773,7 @@ type AddStockRequest struct {
 
 func (x *AddStockRequest) Reset() {
 	*x = AddStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +785,7 @@ func (x *AddStockRequest) String() string {
 func (*AddStockRequest) ProtoMessage() {}
 
 func (x *AddStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +798,7 @@ func (x *AddStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStockRequest.ProtoReflect.Descriptor instead.
 func (*AddStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{8}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddStockRequest) GetInventory() string {
@@ -658,7 +842,7 @@ type AddStockResponse struct {
 
 func (x *AddStockResponse) Reset() {
 	*x = AddStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +854,7 @@ func (x *AddStockResponse) String() string {
 func (*AddStockResponse) ProtoMessage() {}
 
 func (x *AddStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +867,7 @@ func (x *AddStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStockResponse.ProtoReflect.Descriptor instead.
 func (*AddStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{9}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddStockResponse) GetApplied() bool {
@@ -724,7 +908,7 @@ type GetStockRequest struct {
 
 func (x *GetStockRequest) Reset() {
 	*x = GetStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +920,7 @@ func (x *GetStockRequest) String() string {
 func (*GetStockRequest) ProtoMessage() {}
 
 func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +933,7 @@ func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockRequest.ProtoReflect.Descriptor instead.
 func (*GetStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{10}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStockRequest) GetInventory() string {
@@ -779,7 +963,7 @@ type GetStockResponse struct {
 
 func (x *GetStockResponse) Reset() {
 	*x = GetStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +975,7 @@ func (x *GetStockResponse) String() string {
 func (*GetStockResponse) ProtoMessage() {}
 
 func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +988,7 @@ func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockResponse.ProtoReflect.Descriptor instead.
 func (*GetStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{11}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStockResponse) GetAvailable() int64 {
@@ -832,19 +1016,21 @@ var File_cellstone_v1_inventory_proto protoreflect.FileDescriptor
 
 const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccellstone/v1/inventory.proto\x12\fcellstone.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"6\n" +
+	"\x1ccellstone/v1/inventory.proto\x12\fcellstone.v1\x1a\x18cellstone/v1/store.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"6\n" +
 	"\x04Line\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x03R\bquantity\"0\n" +
+	"\bquantity\x18\x02 \x01(\x03R\bquantity\"`\n" +
 	"\x10NewCartIdRequest\x12\x1c\n" +
-	"\tinventory\x18\x01 \x01(\tR\tinventory\"#\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x1a\n" +
+	"\bcustomer\x18\x02 \x01(\tR\bcustomer\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\tR\x04cell\"#\n" +
 	"\x11NewCartIdResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x9b\x01\n" +
 	"\vHoldRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12(\n" +
 	"\x05lines\x18\x03 \x03(\v2\x12.cellstone.v1.LineR\x05lines\x124\n" +
-	"\bhold_for\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\aholdFor\"\xbe\x01\n" +
+	"\bhold_for\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\aholdFor\"\xfe\x01\n" +
 	"\fPlaceRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12(\n" +
@@ -853,15 +1039,27 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\vorder_bytes\x18\x05 \x01(\fR\n" +
 	"orderBytes\x12\x1f\n" +
 	"\vwait_remote\x18\x06 \x01(\bR\n" +
-	"waitRemote\"^\n" +
+	"waitRemote\x12\x1a\n" +
+	"\bcustomer\x18\a \x01(\tR\bcustomer\x12\"\n" +
+	"\x03ops\x18\b \x03(\v2\x10.cellstone.v1.OpR\x03ops\"\x9e\x01\n" +
 	"\rCancelRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
 	"\vwait_remote\x18\x03 \x01(\bR\n" +
-	"waitRemote\">\n" +
+	"waitRemote\x12\x1a\n" +
+	"\bcustomer\x18\x04 \x01(\tR\bcustomer\x12\"\n" +
+	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03ops\"\x8c\x01\n" +
+	"\rGetKeyRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x1a\n" +
+	"\bcustomer\x18\x02 \x01(\tR\bcustomer\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1b\n" +
+	"\tkey_bytes\x18\x05 \x01(\fR\bkeyBytes\"8\n" +
+	"\x0eGetKeyResponse\x12&\n" +
+	"\x04item\x18\x01 \x01(\v2\x12.cellstone.v1.ItemR\x04item\">\n" +
 	"\x0eGetCartRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xdb\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x8b\x04\n" +
 	"\fCartResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x14\n" +
@@ -876,14 +1074,17 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tH\x03R\x06reason\x88\x01\x01\x12\x17\n" +
 	"\x04item\x18\v \x01(\tH\x04R\x04item\x88\x01\x01\x12!\n" +
-	"\tavailable\x18\f \x01(\x03H\x05R\tavailable\x88\x01\x01B\b\n" +
+	"\tavailable\x18\f \x01(\x03H\x05R\tavailable\x88\x01\x01\x12 \n" +
+	"\tfailed_op\x18\r \x01(\x05H\x06R\bfailedOp\x88\x01\x01B\b\n" +
 	"\x06_orderB\x0e\n" +
 	"\f_order_bytesB\x0f\n" +
 	"\r_shard_closedB\t\n" +
 	"\a_reasonB\a\n" +
 	"\x05_itemB\f\n" +
 	"\n" +
-	"_available\"~\n" +
+	"_availableB\f\n" +
+	"\n" +
+	"_failed_op\"~\n" +
 	"\x0fAddStockRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\tR\x04item\x12\x13\n" +
@@ -905,13 +1106,14 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x10GetStockResponse\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x03R\tavailable\x12\x14\n" +
 	"\x05exact\x18\x02 \x01(\bR\x05exact\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\xfe\x03\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\xc3\x04\n" +
 	"\x10InventoryService\x12L\n" +
 	"\tNewCartId\x12\x1e.cellstone.v1.NewCartIdRequest\x1a\x1f.cellstone.v1.NewCartIdResponse\x12=\n" +
 	"\x04Hold\x12\x19.cellstone.v1.HoldRequest\x1a\x1a.cellstone.v1.CartResponse\x12?\n" +
 	"\x05Place\x12\x1a.cellstone.v1.PlaceRequest\x1a\x1a.cellstone.v1.CartResponse\x12A\n" +
 	"\x06Cancel\x12\x1b.cellstone.v1.CancelRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
-	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12I\n" +
+	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
+	"\x06GetKey\x12\x1b.cellstone.v1.GetKeyRequest\x1a\x1c.cellstone.v1.GetKeyResponse\x12I\n" +
 	"\bAddStock\x12\x1d.cellstone.v1.AddStockRequest\x1a\x1e.cellstone.v1.AddStockResponse\x12I\n" +
 	"\bGetStock\x12\x1d.cellstone.v1.GetStockRequest\x1a\x1e.cellstone.v1.GetStockResponseB=Z;github.com/cellstone/cellstone/api/cellstone/v1;cellstonev1b\x06proto3"
 
@@ -927,7 +1129,7 @@ func file_cellstone_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_cellstone_v1_inventory_proto_rawDescData
 }
 
-var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*Line)(nil),                  // 0: cellstone.v1.Line
 	(*NewCartIdRequest)(nil),      // 1: cellstone.v1.NewCartIdRequest
@@ -935,40 +1137,49 @@ var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*HoldRequest)(nil),           // 3: cellstone.v1.HoldRequest
 	(*PlaceRequest)(nil),          // 4: cellstone.v1.PlaceRequest
 	(*CancelRequest)(nil),         // 5: cellstone.v1.CancelRequest
-	(*GetCartRequest)(nil),        // 6: cellstone.v1.GetCartRequest
-	(*CartResponse)(nil),          // 7: cellstone.v1.CartResponse
-	(*AddStockRequest)(nil),       // 8: cellstone.v1.AddStockRequest
-	(*AddStockResponse)(nil),      // 9: cellstone.v1.AddStockResponse
-	(*GetStockRequest)(nil),       // 10: cellstone.v1.GetStockRequest
-	(*GetStockResponse)(nil),      // 11: cellstone.v1.GetStockResponse
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*GetKeyRequest)(nil),         // 6: cellstone.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),        // 7: cellstone.v1.GetKeyResponse
+	(*GetCartRequest)(nil),        // 8: cellstone.v1.GetCartRequest
+	(*CartResponse)(nil),          // 9: cellstone.v1.CartResponse
+	(*AddStockRequest)(nil),       // 10: cellstone.v1.AddStockRequest
+	(*AddStockResponse)(nil),      // 11: cellstone.v1.AddStockResponse
+	(*GetStockRequest)(nil),       // 12: cellstone.v1.GetStockRequest
+	(*GetStockResponse)(nil),      // 13: cellstone.v1.GetStockResponse
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*Op)(nil),                    // 15: cellstone.v1.Op
+	(*Item)(nil),                  // 16: cellstone.v1.Item
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_cellstone_v1_inventory_proto_depIdxs = []int32{
 	0,  // 0: cellstone.v1.HoldRequest.lines:type_name -> cellstone.v1.Line
-	12, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
+	14, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
 	0,  // 2: cellstone.v1.PlaceRequest.lines:type_name -> cellstone.v1.Line
-	0,  // 3: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
-	13, // 4: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
-	1,  // 5: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
-	3,  // 6: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
-	4,  // 7: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
-	5,  // 8: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
-	6,  // 9: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
-	8,  // 10: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
-	10, // 11: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
-	2,  // 12: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
-	7,  // 13: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
-	7,  // 14: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
-	7,  // 15: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
-	7,  // 16: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
-	9,  // 17: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
-	11, // 18: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
-	12, // [12:19] is the sub-list for method output_type
-	5,  // [5:12] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
+	15, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
+	16, // 5: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
+	0,  // 6: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
+	17, // 7: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
+	1,  // 8: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
+	3,  // 9: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
+	4,  // 10: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
+	5,  // 11: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
+	8,  // 12: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
+	6,  // 13: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
+	10, // 14: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
+	12, // 15: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
+	2,  // 16: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
+	9,  // 17: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
+	9,  // 18: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
+	9,  // 19: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
+	9,  // 20: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
+	7,  // 21: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
+	11, // 22: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
+	13, // 23: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_inventory_proto_init() }
@@ -976,16 +1187,17 @@ func file_cellstone_v1_inventory_proto_init() {
 	if File_cellstone_v1_inventory_proto != nil {
 		return
 	}
-	file_cellstone_v1_inventory_proto_msgTypes[7].OneofWrappers = []any{}
-	file_cellstone_v1_inventory_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_init()
 	file_cellstone_v1_inventory_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellstone_v1_inventory_proto_rawDesc), len(file_cellstone_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,8 @@ type cart struct {
 	lines []inventory.Line // Of the order.
 	order []byte
 
+	customer string // If it is set, the order counts toward that customer's limit.
+
 	keyInShard, keyInArchive string
 	value                    []byte // As it was last decoded.
 	record                   inventory.Record
@@ -136,6 +138,7 @@ func (ck *checker) check() {
 	for i, item := range ck.items {
 		ck.checkBalance(item, inCarts[i], shards)
 	}
+	ck.checkLimits(shards)
 }
 
 func (ck *checker) checkCart(c *cart, shard, archive rows) {

@@ -10,7 +10,8 @@ import (
 
 func TestDurableSeeds(t *testing.T) {
 	playSeeds(t, mistake{durable: true}, []string{
-		"place ok", "place duplicate", "place unknown", "place bad_request", "cancel ok", "read unavailable", "replayed", "reopened with no replay",
+		"place ok", "place duplicate", "place unknown", "place bad_request", "place condition_failed",
+		"cancel ok", "read unavailable", "replayed", "reopened with no replay",
 	})
 }
 

@@ -77,6 +77,8 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 	}
 	for _, m := range []mistake{
 		durable("a plain order does not check that its shard is plain", kv.Check, "/durable", dropCondition),
+		durable("a customer's limit is not tested", kv.Add, "/own/", dropGuard),
+		durable("a replay drops a key's ttl", kv.Put, "/own/", func(_ *kv.Command, op *kv.Op) { op.Until = 0 }),
 		durable("a read shows an order that the standby lacks", kv.Check, "/cart/", only(kv.IfConfirmed, dropCondition)),
 		durable("a shard is plain before its standby has heard of that", kv.Put, "/durable", skipStandby),
 		in("a grant does not wait for the standby", items, kv.Add, "/granted/", skipStandby),

@@ -226,6 +226,9 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 	switch {
 	case len(all) == 0 || s.chance(0.45):
 		c = s.checker.newCart(pick(s.world, s.layout.Cells...), s.randomLines())
+		if s.durable && s.chance(0.5) {
+			c.customer = s.customerIn(c.shard)
+		}
 	case s.chance(0.6):
 		c = pick(s.world, all[max(0, len(all)-4):]...)
 	default:
@@ -238,7 +241,7 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 	case 3:
 		c.cancelSent = true
 		waited := c.waited
-		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id, false) })
+		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id, false, c.countOrder(-1)...) })
 		c.refunded = c.refunded || ok && waited
 		if answer.Sealed && !answer.Duplicate {
 			s.seen["cancel of a sealed order"]++
@@ -271,7 +274,9 @@ func (s *sale) write(what string, c *cart, lines []inventory.Line, call func() (
 
 func (s *sale) place(inv *inventory.Inventory, d driver, c *cart, lines []inventory.Line, waitRemote bool) bool {
 	before, lossEpoch := *c, s.shard(c.shard).role.LossEpoch
-	answer, ok := s.write("place", c, lines, func() (inventory.Cart, error) { return inv.Place(d, c.id, lines, c.order, waitRemote) })
+	answer, ok := s.write("place", c, lines, func() (inventory.Cart, error) {
+		return inv.Place(d, c.id, lines, c.order, waitRemote, c.countOrder(1)...)
+	})
 	if !ok {
 		return false
 	}

@@ -180,7 +180,7 @@ func (s *span) failOver(oldCellBackAt time.Duration) {
 	old := retiredCopy{lossEpoch: s.role.LossEpoch, rows: s.primary, backAt: oldCellBackAt}
 	for _, e := range s.backlog {
 		for _, c := range e.changes {
-			old.dropped = append(old.dropped, inventory.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted})
+			old.dropped = append(old.dropped, inventory.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted, Expires: c.Row.Expires})
 		}
 	}
 	s.retired = append(s.retired, old)

@@ -199,16 +199,23 @@ func (s *cartSale) repair(t *actor.Task) {
 
 func (s *cartSale) checkBooks(t *actor.Task) {
 	c := s.newCaller(t, s.survivors()[0])
-	left := map[string]int64{}
+	left, orders := map[string]int64{}, map[inventory.Shard]int{}
 	actor.Each(t, s.deliveries, func(t *actor.Task, delivery *stockDelivery) {
 		c.deliver(c.driver(t, patience), delivery)
 		left[delivery.Item] += delivery.Quantity
 	})
 	actor.Each(t, s.carts, func(t *actor.Task, cart *soldCart) {
-		for _, line := range c.finishCart(c.driver(t, patience), cart) {
+		units := c.finishCart(c.driver(t, patience), cart)
+		for _, line := range units {
 			left[line.Item] -= line.Quantity
 		}
+		if shard, _ := s.layout().ShardOf(cart.id); len(units) > 0 {
+			orders[shard]++
+		}
 	})
+	if s.durable {
+		c.checkOrderCounts(t, orders)
+	}
 	for _, item := range s.items {
 		if stock, err := c.inv.Stock(c.driver(t, patience), item); err != nil || !stock.Exact || stock.Available != left[item] {
 			s.failf("P24: %d of %s should be left, and a count gives %+v, %v", left[item], item, stock, err)

@@ -245,12 +245,12 @@ func (c *cartCaller) hold(d inventory.Driver, cart *soldCart) {
 func (c *cartCaller) place(d inventory.Driver, cart *soldCart) {
 	c.change(cart, inventory.Placed, func() (inventory.Cart, error) {
 		waits := c.chance(0.2)
-		answer, err := c.inv.Place(d, cart.id, cart.lines, []byte(cart.id.String()), waits)
+		answer, err := c.inv.Place(d, cart.id, cart.lines, []byte(cart.id.String()), waits, c.countOrder(cart, 1)...)
 		cart.waited = cart.waited || waits && err == nil
 		return answer, err
 	})
 }
 
 func (c *cartCaller) cancel(d inventory.Driver, cart *soldCart) {
-	c.change(cart, inventory.Canceled, func() (inventory.Cart, error) { return c.inv.Cancel(d, cart.id, false) })
+	c.change(cart, inventory.Canceled, func() (inventory.Cart, error) { return c.inv.Cancel(d, cart.id, false, c.countOrder(cart, -1)...) })
 }

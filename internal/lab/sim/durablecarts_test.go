@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"math"
+	"strconv"
 	"testing"
 	"time"
 
@@ -33,6 +34,33 @@ func (s *cartSale) makeShardsDurable(t *actor.Task) {
 		s.must(err == nil, "shard %v did not become durable: %v", shard, err)
 	}
 	s.durableCells = s.layout().Cells
+}
+
+// customerIn returns a customer whose keys are in a shard.
+func (s *cartSale) customerIn(shard inventory.Shard) string {
+	for n := 0; ; n++ {
+		if own, _ := s.layout().ShardOfCustomer(shard.Cell, strconv.Itoa(n)); own == shard {
+			return strconv.Itoa(n)
+		}
+	}
+}
+
+// countOrder returns the operation by which a durable sale counts a cart's order in a customer's key, or with -1 its cancel.
+func (s *cartSale) countOrder(cart *soldCart, by int64) []inventory.KeyOp {
+	if !s.durable {
+		return nil
+	}
+	shard, _ := s.layout().ShardOf(cart.id)
+	return []inventory.KeyOp{{Customer: s.customerIn(shard), Op: kv.Op{Kind: kv.Add, Key: []byte("orders"), By: by, TTL: 24 * time.Hour}}}
+}
+
+func (c *cartCaller) checkOrderCounts(t *actor.Task, orders map[inventory.Shard]int) {
+	for _, shard := range c.layout().Shards() {
+		row, err := c.inv.Key(c.driver(t, patience), shard.Cell, c.customerIn(shard), []byte("orders"))
+		if counted, _ := strconv.Atoi(string(row.Value)); err != nil || counted != orders[shard] {
+			c.failf("P25: shard %v has %d orders, and the key that counts them has %q: %v", shard, orders[shard], row.Value, err)
+		}
+	}
 }
 
 // followFeed reads the inventory's feed from now on, as a warehouse would.

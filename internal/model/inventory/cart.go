@@ -44,8 +44,8 @@ func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Durat
 }
 
 // Place makes a cart an order. With no lines it takes those that are held. With waitRemote, or in a durable shard,
-// it answers only once the shard's standby has the order.
-func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, waitRemote bool) (Cart, error) {
+// it answers only once the shard's standby has the order. The operations on keys take effect with the order, once.
+func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, waitRemote bool, keys ...KeyOp) (Cart, error) {
 	c := inv.begin(d)
 	lines, err := checkLines(lines)
 	switch {
@@ -56,25 +56,31 @@ func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, wai
 	case waitRemote && c.layout.NoStandby:
 		return Cart{}, errNoStandby
 	}
-	return c.update(id, change{likelyNew: len(lines) > 0, finishes: true, takesHeld: len(lines) == 0, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
-		next := Record{State: Placed, Lines: lines, Order: order}
+	ch := change{likelyNew: len(lines) > 0, finishes: true, takesHeld: len(lines) == 0, waitRemote: waitRemote, keys: keys}
+	if ch.keyOps, err = c.storedOps(id, keys); err != nil {
+		return Cart{}, err
+	}
+	digest := digestOf(ch.keyOps)
+	ch.apply = func(old Record) (Record, error) {
+		next := Record{State: Placed, Lines: lines, Order: order, keys: digest}
 		if len(lines) == 0 {
 			next.Lines = old.Lines
 		}
 		switch {
-		case old.State == Placed && slices.Equal(old.Lines, next.Lines) && bytes.Equal(old.Order, order):
+		case old.State == Placed && slices.Equal(old.Lines, next.Lines) && bytes.Equal(old.Order, order) && old.keys == digest:
 			return old, nil
 		case old.State == 0 && len(lines) == 0:
 			return old, failf(BadRequest, "cart %v holds nothing, so give its lines", id)
 		}
 		return next, checkUnfinished(id, old)
-	}})
+	}
+	return c.update(id, ch)
 }
 
 func checkUnfinished(id CartID, r Record) error {
 	switch r.State {
 	case Placed:
-		return failf(CartIDReused, "cart %v was placed with other lines or another order; use a new id", id)
+		return failf(CartIDReused, "cart %v was placed with other lines, another order or other keys; use a new id", id)
 	case Canceled, Expired:
 		return failf(CartEnded, "cart %v is %v; use a new id", id, r.State)
 	}
@@ -83,12 +89,18 @@ func checkUnfinished(id CartID, r Record) error {
 
 // Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a late attempt.
 // With waitRemote, in a durable shard, or if the order is sure to survive a failover, it answers only once the standby has the cancel.
-func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool) (Cart, error) {
+//
+// The operations on keys take effect only if it cancels an order. So they can undo those of a Place whose outcome is unknown.
+func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool, keys ...KeyOp) (Cart, error) {
 	c := inv.begin(d)
 	if waitRemote && c.layout.NoStandby {
 		return Cart{}, errNoStandby
 	}
-	return c.update(id, change{cancels: true, finishes: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
+	keyOps, err := c.storedOps(id, keys)
+	if err != nil {
+		return Cart{}, err
+	}
+	return c.update(id, change{cancels: true, finishes: true, waitRemote: waitRemote, keys: keys, keyOps: keyOps, apply: func(old Record) (Record, error) {
 		if old.State == Canceled || old.State == Expired {
 			return old, nil
 		}

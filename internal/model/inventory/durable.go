@@ -21,7 +21,7 @@ var (
 )
 
 var (
-	errUnconfirmed = &Error{Code: Unavailable, Detail: "the cart's last change has yet to reach a second cell; try again", transient: true}
+	errUnconfirmed = &Error{Code: Unavailable, Detail: "its last change has yet to reach a second cell; try again", transient: true}
 	errNeedsLines  = failf(BadRequest, "the inventory is durable, so an order must give its lines, since a failover may undo the last change of a hold")
 )
 

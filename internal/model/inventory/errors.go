@@ -17,6 +17,8 @@ const (
 	CartEnded    Code = "cart_ended"     // It was canceled or has expired, or its id is too old for a new cart.
 	CartNotFound Code = "cart_not_found" // Only from Inventory.Cart.
 
+	ConditionFailed Code = "condition_failed" // On one of a customer's keys. See Error.FailedOp.
+
 	Unavailable Code = "unavailable"  // Units or rows are out of reach, or the deadline has passed.
 	ShardClosed Code = "shard_closed" // The shard was failed over, and has not been reopened.
 	Replaying   Code = "replaying"    // AcceptLoss came after Reopen had begun to write.
@@ -25,7 +27,7 @@ const (
 	UnknownItem     Code = "unknown_item"
 	UnknownCell     Code = "unknown_cell"
 	Overflow        Code = "overflow"
-	CartIDReused    Code = "cart_id_reused"    // It was placed with other lines or another order.
+	CartIDReused    Code = "cart_id_reused"    // It was placed with other lines, another order or other keys.
 	RequestIDReused Code = "request_id_reused" // It was first used to add another number of units.
 	Rejected        Code = "rejected"          // The store will not run the command; see Error.Cause.
 	Damaged         Code = "damaged"           // The stored rows break an invariant, or cannot be decoded.
@@ -36,7 +38,7 @@ const (
 // Outcome classifies a code, as the store's codes are classified.
 func (c Code) Outcome() kv.Outcome {
 	switch c {
-	case SoldOut, CartEnded, CartNotFound:
+	case SoldOut, CartEnded, CartNotFound, ConditionFailed:
 		return kv.Answered
 	case Unavailable, ShardClosed, Replaying:
 		return kv.Refused
@@ -59,6 +61,7 @@ type Error struct {
 
 	Item      string // For SoldOut and UnknownItem.
 	Available int64  // For SoldOut.
+	FailedOp  int    // For ConditionFailed.
 
 	transient bool // Another attempt within the same call may succeed.
 }

@@ -66,7 +66,7 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		{errorIn(inv.AddStock(d, "mug", math.MinInt64, "r")), Overflow, "at most"},
 		{errorIn(inv.AddStock(d, "mug", MaxStock+1, "r")), Overflow, "at most"},
 		{Layout{ShardsPerCell: 1, Keep: time.Hour}.Validate(), BadRequest, "needs a cell"},
-		{Layout{Cells: []string{"a"}, ShardsPerCell: 7, Keep: time.Hour}.Validate(), BadRequest, "1 to 6 shards"},
+		{Layout{Cells: []string{"a"}, ShardsPerCell: 33, Keep: time.Hour}.Validate(), BadRequest, "1 to 32 shards"},
 		{Layout{Cells: []string{"a"}, ShardsPerCell: 1}.Validate(), BadRequest, "kept for"},
 		{Layout{Cells: []string{"a", "a"}, ShardsPerCell: 1, Keep: time.Hour}.Validate(), BadRequest, "twice"},
 		{Layout{Cells: []string{"a/b"}, ShardsPerCell: 1, Keep: time.Hour}.Validate(), BadRequest, "no slash"},

@@ -27,6 +27,7 @@ const (
 	rowCanceled  = "canceled/"
 	rowDue       = "due/"
 	rowRepairing = "repairing/"
+	rowOwn       = "own/"
 	rowHorizon   = "horizon"
 	rowOpen      = "open"
 	rowSettled   = "settled"
@@ -43,7 +44,7 @@ func requestKey(item, requestID string) []byte {
 
 // key joins the parts of a row's name.
 func (s Shard) key(parts ...string) []byte {
-	size := len(s.Cell) + len("{/0}/")
+	size := len(s.Cell) + len("{/00}/")
 	for _, part := range parts {
 		size += len(part)
 	}

@@ -32,7 +32,7 @@ func SplitTableName(name string) (inventory string, table Table, ok bool) {
 }
 
 const (
-	MaxShardsPerCell = 6
+	MaxShardsPerCell = 32
 	DefaultKeep      = time.Hour
 )
 
@@ -94,16 +94,26 @@ func (l Layout) Shards() (all []Shard) {
 	return all
 }
 
+// ShardsOf lists the shards of one cell.
+func (l Layout) ShardsOf(cell string) ([]Shard, error) {
+	_, err := l.shardFor(cell, 0)
+	l.Cells = []string{cell}
+	return l.Shards(), err
+}
+
 // ShardOf returns the only shard that can ever have a cart.
 func (l Layout) ShardOf(id CartID) (Shard, error) {
 	if id.Born <= 0 || id.Born >= kv.MaxTimestamp {
 		return Shard{}, errBadID(id.String())
 	}
-	if !slices.Contains(l.Cells, id.Cell) {
-		return Shard{}, failf(UnknownCell, "the inventory has no shard in a cell named %q, only in %s", id.Cell, strings.Join(l.Cells, ", "))
+	return l.shardFor(id.Cell, keyspace.PositionOf(id.appendName(make([]byte, 0, nameSize))))
+}
+
+func (l Layout) shardFor(cell string, hash keyspace.Position) (Shard, error) {
+	if !slices.Contains(l.Cells, cell) {
+		return Shard{}, failf(UnknownCell, "the inventory has no shard in a cell named %.100q, only in %s", cell, strings.Join(l.Cells, ", "))
 	}
-	hash := keyspace.PositionOf(id.appendName(make([]byte, 0, nameSize)))
-	return Shard{id.Cell, int(uint64(hash) % uint64(l.ShardsPerCell))}, nil
+	return Shard{cell, int(uint64(hash) % uint64(l.ShardsPerCell))}, nil
 }
 
 // A Shard is one tag of the table Carts. It keeps its name while its span is away from its cell.

@@ -55,6 +55,8 @@ type Record struct {
 
 	// Waited says that the order was placed with waitRemote, so its cancel waits too.
 	Waited bool
+
+	keys uint64 // The digestOf the operations that were placed with the order.
 }
 
 // Units returns the lines that the cart has taken from the stock.
@@ -90,6 +92,7 @@ const recordFormat = 1
 const (
 	recordSealed = 1 << iota
 	recordWaited
+	recordHasKeys
 	recordFlags = 1<<iota - 1
 )
 
@@ -97,13 +100,16 @@ func (r Record) encode() []byte {
 	const usualHeader, usualLine = 16, 24
 	b := codec.AppendUint(make([]byte, 0, usualHeader+usualLine*len(r.Lines)+len(r.Order)), recordFormat)
 	b = codec.AppendUint(b, r.State)
-	b = codec.AppendUint(b, codec.Flag(r.Sealed, recordSealed)|codec.Flag(r.Waited, recordWaited))
+	b = codec.AppendUint(b, codec.Flag(r.Sealed, recordSealed)|codec.Flag(r.Waited, recordWaited)|codec.Flag(r.keys != 0, recordHasKeys))
 	b = codec.AppendInt(b, r.Expires)
 	b = codec.AppendUint(b, len(r.Lines))
 	for _, line := range r.Lines {
 		b = codec.AppendInt(codec.AppendBytes(b, line.Item), line.Quantity)
 	}
-	return codec.AppendBytes(b, r.Order)
+	if b = codec.AppendBytes(b, r.Order); r.keys != 0 {
+		b = codec.AppendWord(b, r.keys)
+	}
+	return b
 }
 
 // DecodeRecord reads the row of a cart, from a shard or from the archive.
@@ -119,7 +125,9 @@ func DecodeRecord(value []byte) (Record, error) {
 	for range r.UintUpTo(MaxLines) {
 		record.Lines = append(record.Lines, Line{string(r.Bytes()), r.Int()})
 	}
-	record.Order = r.Bytes()
+	if record.Order = r.Bytes(); flags&recordHasKeys != 0 {
+		record.keys = r.Word()
+	}
 	sorted, err := checkLines(record.Lines)
 	if r.Finish() != nil || err != nil || record.State == 0 || !slices.Equal(sorted, record.Lines) || flags != 0 && record.State == Held {
 		return Record{}, failf(Damaged, "the row of a cart cannot be decoded")

@@ -38,6 +38,7 @@ func (inv *Inventory) ReadGate(d Driver, shard Shard) (Gate, error) {
 type DroppedWrite struct {
 	Key, Value []byte
 	Deleted    bool
+	Expires    kv.Timestamp // Of a customer's key.
 }
 
 // A Salvage returns the dropped writes of a shard's first failover that began an epoch later than settled, oldest first.
@@ -150,7 +151,7 @@ func (r reopening) lastWrites(dropped []DroppedWrite) []kv.Op {
 		if !ours || slices.Contains([]string{rowOpen, rowSettled, rowReplaying, rowDurable}, string(row)) {
 			continue
 		}
-		op := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value}
+		op := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value, Until: w.Expires}
 		if w.Deleted {
 			op = kv.Op{Kind: kv.Delete, Key: w.Key}
 		}

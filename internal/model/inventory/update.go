@@ -19,6 +19,9 @@ type change struct {
 	finishes   bool // It is an order or a cancel, and so waits in a durable shard.
 	takesHeld  bool // It is an order that gives no lines.
 	cancels    bool
+
+	keys   []KeyOp // They commit with a write that makes or ends an order.
+	keyOps []kv.Op // The same, as they are sent.
 }
 
 // maxIDLead is how far ahead of the caller's clock a new cart's id may be dated. A later one could not be archived in time.
@@ -137,7 +140,7 @@ func (u *update) awaitStandby(old storedCart, needsStandby bool) error {
 func (u *update) write(old storedCart, next Record, value []byte, needsStandby, waits bool) error {
 	assert(old.State == 0 || old.State == Held || old.State == Placed && next.State == Canceled, "a finished cart takes no units")
 	lines := difference(old.Record, next)
-	ops := append(make([]kv.Op, 0, 3+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
+	ops := append(make([]kv.Op, 0, 4+len(u.keyOps)+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
 	if old.Sealed {
 		// Every copy of a sealed cart must stay the same, so its cancellation is a row of its own. That row is never deleted, so
 		// the units are freed once. The check fails if a failover has dropped the seal, and perhaps the order with it.
@@ -160,6 +163,10 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 	if u.finishes && !u.durable && !u.layout.NoStandby {
 		plainOp, ops = len(ops), append(ops, kv.Op{Kind: kv.Check, Key: u.shard.key(rowDurable), If: kv.Condition{Test: kv.IfAbsent}})
 	}
+	firstKey := len(ops)
+	if old.State == Placed || next.State == Placed {
+		ops = append(ops, u.keyOps...)
+	}
 	firstLine := len(ops)
 	for _, line := range lines {
 		ops = append(ops, take(u.shard.itemKey(line.Item, rowFree), line.Quantity))
@@ -167,6 +174,9 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 
 	sent := u.Now()
 	result, err := u.needingStandby(needsStandby).execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: waits})
+	if firstKey < firstLine && (result.Code == kv.NotANumber || result.Code == kv.Overflow) {
+		return &Error{Code: Rejected, Cause: result.Code, Detail: result.Detail} // The shop's own key is no counter.
+	}
 	if u.doubt.note(err); err != nil {
 		return err
 	}
@@ -191,9 +201,11 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 	case result.FailedOp == plainOp:
 		u.durable = true
 		return errChanged
-	case result.FailedOp < firstLine:
+	case result.FailedOp < firstKey:
 		u.old = nil
 		return errChanged
+	case result.FailedOp < firstLine:
+		return errConditionFailed(u.keys, result.FailedOp-firstKey)
 	}
 	return u.fetchShort(slices.DeleteFunc(lines, func(line Line) bool { return line.Quantity < 0 }), sent)
 }

@@ -74,7 +74,7 @@ func salvage(t *actor.Task, placed fleet.PlacedShard, settled fleet.Epoch) (drop
 			return nil, fmt.Errorf("%w, but %s", errSalvageNotReady, failure.Message)
 		}
 		for _, w := range page.Writes {
-			dropped = append(dropped, inventory.DroppedWrite{Key: w.Key, Value: w.Value, Deleted: w.Deleted})
+			dropped = append(dropped, inventory.DroppedWrite{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Expires: w.Expires})
 		}
 		if req.Place = page.Next; len(page.Next) == 0 {
 			return dropped, nil

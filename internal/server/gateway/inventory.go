@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/cellstone/cellstone/api/cellstone/v1"
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/server/forwarded"
 )
@@ -26,7 +27,7 @@ type inventoryRequest interface {
 }
 
 func (s inventoryService) open(ctx context.Context, req inventoryRequest) *client.Inventory {
-	memoryOf(ctx).settle(proto.Size(req), client.MaxCartLines)
+	memoryOf(ctx).settle(proto.Size(req), client.MaxCartLines+client.MaxCartOps)
 	return s.client.Inventory(cmp.Or(req.GetInventory(), client.DefaultInventory))
 }
 
@@ -40,7 +41,12 @@ func (s inventoryService) sortOut(err error, writes bool) (unmet *client.Error, 
 }
 
 func (s inventoryService) NewCartId(ctx context.Context, req *pb.NewCartIdRequest) (*pb.NewCartIdResponse, error) {
-	id, err := s.open(ctx, req).NewCartID(ctx)
+	inv := s.open(ctx, req)
+	newID := inv.NewCartID
+	if req.Customer != "" {
+		newID = inv.Customer(req.Customer).NewCartID
+	}
+	id, err := newID(ctx, client.InCell(req.Cell))
 	if _, err := s.sortOut(err, false); err != nil {
 		return nil, err
 	}
@@ -61,22 +67,43 @@ func (s inventoryService) Hold(ctx context.Context, req *pb.HoldRequest) (*pb.Ca
 
 func (s inventoryService) Place(ctx context.Context, req *pb.PlaceRequest) (*pb.CartResponse, error) {
 	t := new(translator)
-	order := t.either("order", req.Order, req.OrderBytes)
+	order, ops := t.either("order", req.Order, req.OrderBytes), t.steps(req.Ops)
 	if t.err != nil {
 		return nil, t.err
 	}
-	cart, err := s.open(ctx, req).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), waitRemoteIf(req.WaitRemote))
+	cart, err := s.open(ctx, req).Customer(req.Customer).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), ops, waitRemoteIf(req.WaitRemote))
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
 func (s inventoryService) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CartResponse, error) {
-	cart, err := s.open(ctx, req).Cancel(ctx, req.Id, waitRemoteIf(req.WaitRemote))
+	t := new(translator)
+	ops := t.steps(req.Ops)
+	if t.err != nil {
+		return nil, t.err
+	}
+	cart, err := s.open(ctx, req).Customer(req.Customer).Cancel(ctx, req.Id, ops, waitRemoteIf(req.WaitRemote))
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
 func (s inventoryService) GetCart(ctx context.Context, req *pb.GetCartRequest) (*pb.CartResponse, error) {
 	cart, err := s.open(ctx, req).Cart(ctx, req.Id)
 	return s.answer(ctx, req.Id, false, cart, err)
+}
+
+func (s inventoryService) GetKey(ctx context.Context, req *pb.GetKeyRequest) (*pb.GetKeyResponse, error) {
+	t := new(translator)
+	key := t.either("key", req.Key, req.KeyBytes)
+	if t.err != nil {
+		return nil, t.err
+	}
+	item, err := s.open(ctx, req).Customer(req.Customer).Get(ctx, req.Cell, key)
+	if _, err := s.sortOut(err, false); err != nil {
+		return nil, err
+	}
+	if !memoryOf(ctx).takeForReply([]client.Item{item}) {
+		return nil, errNoRoom
+	}
+	return &pb.GetKeyResponse{Item: itemOf(item, true)}, nil
 }
 
 func linesOf(given []*pb.Line) (lines []client.Line) {
@@ -95,6 +122,8 @@ func (s inventoryService) answer(ctx context.Context, id string, writes bool, ca
 	case unmet != nil:
 		if resp.Reason = &unmet.Code; errors.Is(unmet, client.ErrSoldOut) {
 			resp.Item, resp.Available = &unmet.Item, &unmet.Available
+		} else if unmet.Code == kv.ConditionFailed.String() {
+			resp.FailedOp = new(int32(unmet.FailedOp))
 		}
 		return resp, nil
 	}

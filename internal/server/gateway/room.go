@@ -54,7 +54,7 @@ func HeaderSize(r *http.Request) int {
 var readProcedures = []string{
 	cellstonev1connect.StoreServiceGetProcedure, cellstonev1connect.StoreServiceScanProcedure,
 	cellstonev1connect.InventoryServiceNewCartIdProcedure, cellstonev1connect.InventoryServiceGetCartProcedure,
-	cellstonev1connect.InventoryServiceGetStockProcedure,
+	cellstonev1connect.InventoryServiceGetStockProcedure, cellstonev1connect.InventoryServiceGetKeyProcedure,
 }
 
 // admit refuses a call before reading it, or as soon as its message does not fit.

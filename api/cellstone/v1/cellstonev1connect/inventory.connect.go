@@ -45,6 +45,8 @@ const (
 	// InventoryServiceGetCartProcedure is the fully-qualified name of the InventoryService's GetCart
 	// RPC.
 	InventoryServiceGetCartProcedure = "/cellstone.v1.InventoryService/GetCart"
+	// InventoryServiceGetKeyProcedure is the fully-qualified name of the InventoryService's GetKey RPC.
+	InventoryServiceGetKeyProcedure = "/cellstone.v1.InventoryService/GetKey"
 	// InventoryServiceAddStockProcedure is the fully-qualified name of the InventoryService's AddStock
 	// RPC.
 	InventoryServiceAddStockProcedure = "/cellstone.v1.InventoryService/AddStock"
@@ -65,6 +67,8 @@ type InventoryServiceClient interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
+	// GetKey reads one of the keys that Place and Cancel have written for a customer.
+	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
 	AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error)
 	// GetStock counts the units of an item that are in no cart, in the whole fleet.
@@ -112,6 +116,12 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("GetCart")),
 			connect.WithClientOptions(opts...),
 		),
+		getKey: connect.NewClient[v1.GetKeyRequest, v1.GetKeyResponse](
+			httpClient,
+			baseURL+InventoryServiceGetKeyProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("GetKey")),
+			connect.WithClientOptions(opts...),
+		),
 		addStock: connect.NewClient[v1.AddStockRequest, v1.AddStockResponse](
 			httpClient,
 			baseURL+InventoryServiceAddStockProcedure,
@@ -134,6 +144,7 @@ type inventoryServiceClient struct {
 	place     *connect.Client[v1.PlaceRequest, v1.CartResponse]
 	cancel    *connect.Client[v1.CancelRequest, v1.CartResponse]
 	getCart   *connect.Client[v1.GetCartRequest, v1.CartResponse]
+	getKey    *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
 	addStock  *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
 	getStock  *connect.Client[v1.GetStockRequest, v1.GetStockResponse]
 }
@@ -183,6 +194,15 @@ func (c *inventoryServiceClient) GetCart(ctx context.Context, req *v1.GetCartReq
 	return nil, err
 }
 
+// GetKey calls cellstone.v1.InventoryService.GetKey.
+func (c *inventoryServiceClient) GetKey(ctx context.Context, req *v1.GetKeyRequest) (*v1.GetKeyResponse, error) {
+	response, err := c.getKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AddStock calls cellstone.v1.InventoryService.AddStock.
 func (c *inventoryServiceClient) AddStock(ctx context.Context, req *v1.AddStockRequest) (*v1.AddStockResponse, error) {
 	response, err := c.addStock.CallUnary(ctx, connect.NewRequest(req))
@@ -213,6 +233,8 @@ type InventoryServiceHandler interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
+	// GetKey reads one of the keys that Place and Cancel have written for a customer.
+	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
 	AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error)
 	// GetStock counts the units of an item that are in no cart, in the whole fleet.
@@ -256,6 +278,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("GetCart")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceGetKeyHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceGetKeyProcedure,
+		svc.GetKey,
+		connect.WithSchema(inventoryServiceMethods.ByName("GetKey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	inventoryServiceAddStockHandler := connect.NewUnaryHandlerSimple(
 		InventoryServiceAddStockProcedure,
 		svc.AddStock,
@@ -280,6 +308,8 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServiceCancelHandler.ServeHTTP(w, r)
 		case InventoryServiceGetCartProcedure:
 			inventoryServiceGetCartHandler.ServeHTTP(w, r)
+		case InventoryServiceGetKeyProcedure:
+			inventoryServiceGetKeyHandler.ServeHTTP(w, r)
 		case InventoryServiceAddStockProcedure:
 			inventoryServiceAddStockHandler.ServeHTTP(w, r)
 		case InventoryServiceGetStockProcedure:
@@ -311,6 +341,10 @@ func (UnimplementedInventoryServiceHandler) Cancel(context.Context, *v1.CancelRe
 
 func (UnimplementedInventoryServiceHandler) GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.GetCart is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.GetKey is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error) {

@@ -12,11 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 )
 
 func (a *app) cartCommand() *cobra.Command {
 	return noun("cart", "Hold, place, cancel and read carts",
-		a.cartNewCommand(), a.cartHoldCommand(), a.cartPlaceCommand(), a.cartCancelCommand(), a.cartGetCommand())
+		a.cartNewCommand(), a.cartHoldCommand(), a.cartPlaceCommand(), a.cartCancelCommand(), a.cartGetCommand(), a.cartKeyCommand())
 }
 
 // onInventory completes a command that works on one inventory. Its action, such as "place cart", is for errors.
@@ -38,8 +39,14 @@ func (a *app) onInventory(cmd *cobra.Command, action string, run func(context.Co
 
 func (a *app) cartNewCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "new", Short: "Make an id for a cart in your own cell", Args: cobra.NoArgs}
+	customer := cmd.Flags().String("customer", "", "make a cart that can use the keys of the customer with this `name`")
+	cell := cmd.Flags().String("cell", "", "make it in the shards of the cell with this `name`, whether or not they answer")
 	return a.onInventory(cmd, "make a cart's id", func(ctx context.Context, inv *client.Inventory, _ []string) error {
-		id, err := inv.NewCartID(ctx)
+		newID := inv.NewCartID
+		if cmd.Flags().Changed("customer") {
+			newID = inv.Customer(*customer).NewCartID
+		}
+		id, err := newID(ctx, client.InCell(*cell))
 		if err != nil {
 			return err
 		}
@@ -66,25 +73,38 @@ func (a *app) cartHoldCommand() *cobra.Command {
 func (a *app) cartPlaceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "place ID [ITEM=N...]", Short: "Make a cart an order, of these lines or else of those that it holds", Args: cobra.MinimumNArgs(1),
-		Example: "  id=$(cellstone cart new)\n  cellstone cart place $id mug=2 tea=1 --order 'invoice 42'",
+		Example: "  id=$(cellstone cart new)\n  cellstone cart place $id mug=2 tea=1 --order 'invoice 42'\n\n" +
+			"  id=$(cellstone cart new --customer 81 --cell east-1)\n" +
+			"  cellstone cart place $id mug=1 --customer 81 --put-if-absent payment/77=auth-9 --add mugs=1 --max 2 --ttl 24h",
 	}
 	order := cmd.Flags().String("order", "", "your own `text`, to store with the order")
 	waitRemote := waitRemoteFlag(cmd, "wait until the standby has the order")
+	keys := cartKeyFlags(cmd)
 	return a.onInventory(cmd, "place cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
 		lines, err := parseCartLines(args[1:])
 		if err != nil {
 			return err
 		}
-		cart, err := inv.Place(ctx, args[0], lines, []byte(*order), waitRemote())
+		ops, err := keys.ops()
+		if err != nil {
+			return err
+		}
+		cart, err := inv.Customer(keys.customer).Place(ctx, args[0], lines, []byte(*order), ops, waitRemote())
 		return a.printCart(args[0], cart, err)
 	})
 }
 
 func (a *app) cartCancelCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cancel ID", Short: "Free the units of a hold or an order", Args: cobra.ExactArgs(1)}
+	cmd.Long = "The flags for a customer's keys take effect only if the cart was an order."
+	keys := cartKeyFlags(cmd)
 	waitRemote := waitRemoteFlag(cmd, "wait until the standby has the cancel, even if the order did not wait")
 	return a.onInventory(cmd, "cancel cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
-		cart, err := inv.Cancel(ctx, args[0], waitRemote())
+		ops, err := keys.ops()
+		if err != nil {
+			return err
+		}
+		cart, err := inv.Customer(keys.customer).Cancel(ctx, args[0], ops, waitRemote())
 		return a.printCart(args[0], cart, err)
 	})
 }
@@ -145,6 +165,8 @@ func (a *app) printUnmet(object fields, err error) error {
 	object["applied"], object["reason"] = false, unmet.Code
 	if errors.Is(err, client.ErrSoldOut) {
 		object["item"], object["available"] = unmet.Item, unmet.Available
+	} else if unmet.Code == string(inventory.ConditionFailed) {
+		object["failed_op"] = unmet.FailedOp
 	}
 	return errors.Join(a.print(object, func(io.Writer) {}), classify(err))
 }

@@ -25,7 +25,7 @@ func (a *app) createInventoryCommand() *cobra.Command {
 		Example: "  cellstone inventory create default\n  cellstone inventory create festival --shards 4 --keep 30m",
 	}
 	spec := adminapi.InventorySpec{}.WithDefaults()
-	cmd.Flags().IntVar(&spec.Shards, "shards", spec.Shards, "shards in each cell, 1 to 6; more take more carts a second, and spread the stock thinner")
+	cmd.Flags().IntVar(&spec.Shards, "shards", spec.Shards, "shards in each cell, 1 to 32; more take more carts a second, and spread the stock thinner")
 	keep := cmd.Flags().Duration("keep", spec.Keep.Duration(), "move a finished cart to the archive after this long")
 	cmd.Flags().IntVar(&spec.Replicas, "replicas", spec.Replicas, "copies of each row in a cell, 3 or 5")
 	cmd.Flags().BoolVar(&spec.NoStandby, "no-standby", false, "never keep a copy in a second cell; losing a cell then loses its orders and its part of the stock")
