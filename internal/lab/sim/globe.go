@@ -23,7 +23,10 @@ var regions = []string{"east", "west", "north"}
 // RunFleet is Run for a directory and several cells.
 func RunFleet(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
-	settings := randomFleet(w.dice)
+	return runFleet(w, seed, randomFleet(w.dice))
+}
+
+func runFleet(w *world, seed uint64, settings fleetSettings) Outcome {
 	if sizeModeOf(seed) == largeRequests {
 		settings.makeRoomForLargeRequests()
 	}
@@ -228,6 +231,14 @@ func (g *globe) learn(m *fleet.Map) {
 	}
 }
 
+// These happen only with keepers.
+const (
+	keeperReplaced   Happening = "keeper replaced"
+	oldKeeperDropped Happening = "old keeper dropped"
+	tailApplied      Happening = "keeper's tail applied"
+	logRetired       Happening = "keeper's log retired"
+)
+
 func (g *globe) noteChange(old, s fleet.Span) {
 	for _, change := range []struct {
 		what Happening
@@ -245,6 +256,10 @@ func (g *globe) noteChange(old, s fleet.Span) {
 		{standbySeeded, old.Incoming != nil && s.Standby != nil && s.Standby.Copy == old.Incoming.Copy},
 		{seedGivenUp, s.Epoch == old.Epoch && old.Incoming != nil && !slices.Contains(s.Copies(), old.Incoming.Copy)},
 		{streamBackfilledAgain, old.Standby != nil && s.Standby != nil && s.Epoch == old.Epoch && old.Standby.Cell == s.Standby.Cell && *old.Standby != *s.Standby},
+		{keeperReplaced, old.OldKeeper == nil && s.OldKeeper != nil && s.Keeper != nil},
+		{oldKeeperDropped, s.Epoch == old.Epoch && old.OldKeeper != nil && s.OldKeeper == nil},
+		{tailApplied, old.AwaitsCut() && !s.AwaitsCut() && s.RetiredCopies != nil && s.RetiredCopies[len(s.RetiredCopies)-1].StreamedTo != 0},
+		{logRetired, len(s.RetiredLogs) > len(old.RetiredLogs)},
 	} {
 		if change.did {
 			g.note(change.what, nil)
@@ -257,5 +272,12 @@ func (g *globe) noteChange(old, s fleet.Span) {
 
 func describeSpan(s fleet.Span) string {
 	return fmt.Sprintf("span %d %s %04x-%04x epoch %d revision %d %s home %v standby %v incoming %v retired copies %v",
-		s.ID, s.Table, s.First>>48, s.Last>>48, s.Epoch, s.Revision, s.Phase, s.Home, s.Standby, s.Incoming, s.RetiredCopies)
+		s.ID, s.Table, s.First>>48, s.Last>>48, s.Epoch, s.Revision, s.Phase, s.Home, s.Standby, s.Incoming, s.RetiredCopies) + describeLogs(s)
+}
+
+func describeLogs(s fleet.Span) string {
+	if len(s.Keepers())+len(s.Logs()) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" keeper %v old keeper %v retired logs %v whole %v", s.Keeper, s.OldKeeper, s.RetiredLogs, s.Whole)
 }

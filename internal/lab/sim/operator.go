@@ -128,8 +128,18 @@ func (g *globe) salvagedFrom(s *site) adminapi.ForgetRequest {
 				req.RetiredCopies = append(req.RetiredCopies, adminapi.NameRetiredCopy(span, r))
 			}
 		}
+		req.RetiredCopies = append(req.RetiredCopies, retiredLogsIn(span, s)...)
 	}
 	return req
+}
+
+func retiredLogsIn(span fleet.Span, s *site) (names []adminapi.RetiredCopy) {
+	for _, r := range span.RetiredLogs {
+		if r.Cell == s.name {
+			names = append(names, adminapi.NameRetiredLog(span, r))
+		}
+	}
+	return names
 }
 
 // salvage has a cell list all that was dropped from it, and then forget that.

@@ -89,8 +89,15 @@ func (sh *shopper) nextWrite() *purchase {
 		sh.open[i] = sh.chronicle.NewList(sh.open[i].TableName())
 	}
 	sh.last = sh.open[i]
-	sh.made = append(sh.made, sh.write(sh.last, sh.chance(0.05)))
+	sh.made = append(sh.made, sh.write(sh.last, sh.chance(sh.shareThatWaits(sh.last))))
 	return sh.made[len(sh.made)-1]
+}
+
+func (sh *shopper) shareThatWaits(l *fleetcheck.List) float64 {
+	if table, _ := sh.fleet.Table(l.Table); table.Keeper {
+		return 0.5
+	}
+	return 0.05
 }
 
 // nextRetry sends an old write again, as a caller might whose answer was lost.

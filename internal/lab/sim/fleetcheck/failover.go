@@ -2,6 +2,7 @@ package fleetcheck
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -140,7 +141,7 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 		return fmt.Errorf("the salvage of %s does not list it: %v, cut at %d", r.Cell, a, r.Cut)
 	case a.Write == nil:
 		return nil
-	case a.Write.WaitRemote:
+	case a.Write.WaitRemote && !c.gaveUpLogs(a, r):
 		return fmt.Errorf("it had waited for the standby: %v", a)
 	case a.clock <= r.Cut:
 		return fmt.Errorf("it is within the cut, %d: %v", r.Cut, a)
@@ -160,6 +161,14 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 	return nil
 }
 
+// gaveUpLogs reports whether an operator let a failover go ahead without the keepers of an answer's epoch.
+func (c *Chronicle) gaveUpLogs(a *answer, r fleet.RetiredCopy) bool {
+	retired := func(s fleet.Span) bool {
+		return a.List.In(s) && slices.ContainsFunc(s.RetiredLogs, func(log fleet.RetiredLog) bool { return log.Epoch == r.Epoch })
+	}
+	return c.failovers.unbounded[r.Cell] && r.Fence == 0 && slices.ContainsFunc(c.records, retired)
+}
+
 // checkRuns checks that what each new home lacks is one run of writes, no longer than
 // was stated.
 func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Follower]*answer) error {
@@ -167,12 +176,20 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 	type cutChain struct {
 		chain
 		by fleet.FailoverID
+
+		// A span whose keeper's tail took it beyond its stream has a prefix of its own.
+		tail fleet.Copy
+		cut  kv.Timestamp
 	}
 	gaps := map[cutChain]*answer{} // Each writer's first loss.
 	for _, w := range c.writes {
 		for _, ack := range w.runs {
 			r, failed := c.retiredCopyOf(ack)
-			key, lost := cutChain{chain{r.NewHome.Stream, w.Writer}, r.Failover}, dropped[ack.items[0]]
+			shared, lost := cutChain{chain: chain{r.NewHome.Stream, w.Writer}, by: r.Failover}, dropped[ack.items[0]]
+			key := shared
+			if r.StreamedTo != 0 {
+				key.tail, key.cut = r.Copy, r.Cut
+			}
 			if lost {
 				if err := c.checkLength(r, firstLost[r.NewHome], ack); err != nil {
 					return err
@@ -183,7 +200,7 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 			case gap != nil && !lost:
 				return fmt.Errorf("no prefix: a failover dropped %v, and kept the later %v", gap, ack)
 			case lost:
-				gaps[key] = ack
+				gaps[key], gaps[shared] = ack, ack
 			}
 		}
 	}
