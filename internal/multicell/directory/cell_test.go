@@ -226,7 +226,7 @@ func (c *modelCell) report() fleet.Report {
 			continue
 		}
 		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: !c.rangesCutOff, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
-		account.Purged = true
+		account.Purged, account.Ranges = true, c.w.ranges[s.Table]
 		for _, retiredCopy := range s.RetiredCopies {
 			if retiredCopy.NewHome.Cell == c.name {
 				account.Cuts[retiredCopy.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[retiredCopy.NewHome.Stream])}

@@ -62,7 +62,9 @@ func (k keeperRules) due(s fleet.Span) bool {
 }
 
 // unsettled reports whether tend means to change a span.
-func (k keeperRules) unsettled(s fleet.Span) bool { return s.OldKeeper != nil || k.mustGo(s) || k.due(s) }
+func (k keeperRules) unsettled(s fleet.Span) bool {
+	return s.OldKeeper != nil || k.mustGo(s) || k.due(s)
+}
 
 // withKeeper returns a span with a new log in a cell, unless the name is "".
 func (k keeperRules) withKeeper(s fleet.Span, cellName string) fleet.Span {

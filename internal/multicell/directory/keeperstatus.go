@@ -28,7 +28,9 @@ func (k keeperRules) problems() (problems []adminapi.Problem) {
 			const format = "the keeper in %s has no room for spans of table %s (%d), so writes that wait need the standby; the log shrinks once that has caught up"
 			problems = append(problems, problem(CodeKeeperFull, format, full[0].Keeper.Cell, table.Name, len(full)))
 		}
-		bare := slices.DeleteFunc(spans, func(s fleet.Span) bool { return s.Keeper != nil && !s.Keeper.IsLost() && k.silence(s.Keeper.Cell) < liveFor })
+		bare := slices.DeleteFunc(spans, func(s fleet.Span) bool {
+			return s.Keeper != nil && !s.Keeper.IsLost() && k.silence(s.Keeper.Cell) < liveFor
+		})
 		if len(bare) > 0 && k.hasCellsFor(table) {
 			problems = append(problems, problem(CodeNoKeeper, "table %s has spans with no keeper that answers (%d); one %s", table.Name, len(bare), k.holdUp(bare[0])))
 		}

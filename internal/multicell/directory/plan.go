@@ -28,7 +28,7 @@ func (d *draft) plan() {
 	d.openSharedTables()
 	d.eachIdle(d.removeUnwantedStandby)
 	d.eachIdle(d.sendBack)
-	d.eachIdle(d.protect)
+	d.protectInTurn()
 	d.eachIdle(d.dismissStandby)
 	d.eachIdle(d.releaseLastCell)
 	d.eachIdle(d.reseed)

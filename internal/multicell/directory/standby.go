@@ -2,18 +2,32 @@ package directory
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// protect finds a standby for a span that is exposed.
-func (d *draft) protect(s fleet.Span) {
-	if d.exposed(s) {
+// protectInTurn finds standbys for the spans that are exposed.
+func (d *draft) protectInTurn() {
+	exposed := d.spans(func(s fleet.Span) bool { return d.exposed(s) && d.idle(s) })
+	slices.SortStableFunc(exposed, func(a, b fleet.Span) int { return cmp.Compare(d.turn(a), d.turn(b)) })
+	for _, s := range exposed {
 		d.backfillAmong(s, d.usable(s, d.protectors(s)))
 	}
+}
+
+// turn orders the backfills of exposed spans. Those whose writes wait for a standby come first, in classes of size that
+// double. No caller waits for an inventory's archive.
+func (d *draft) turn(s fleet.Span) int {
+	if _, part, _ := inventory.SplitTableName(s.Table); part == inventory.Archive || !d.tableOf(s).WantsKeeper() {
+		return math.MaxInt
+	}
+	return bits.Len(uint(d.cells[s.Home.Cell].spans[s.ID].Ranges))
 }
 
 // exposed reports whether a span has no standby, or as good as none.
@@ -168,15 +182,15 @@ func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
 }
 
 // room reports whether a span may be backfilled in a cell now. Jobs do not wait for data, nor
-// an exposed span for one that is spreading. One that is going back waits only for others that are.
+// an exposed span for one that is spreading or has a later turn. One that is going back waits only for others that are.
 // A new table has next to nothing to copy, so it neither waits nor takes room.
 func (d *draft) room(of fleet.Span, to string) bool {
 	if d.nearlyEmpty(of) {
 		return true
 	}
-	relief := d.homeward(of, to)
+	relief, turn := d.homeward(of, to), d.turn(of)
 	rival := func(s fleet.Span) bool {
-		if s.Incoming == nil || d.nearlyEmpty(s) || s.Lane() != of.Lane() || d.exposed(of) && d.spreading(s) {
+		if s.Incoming == nil || d.nearlyEmpty(s) || s.Lane() != of.Lane() || d.exposed(of) && (d.spreading(s) || d.turn(s) > turn) {
 			return false
 		}
 		return !relief || s.Incoming.Cell == d.Notes[s.ID].Origin

@@ -305,3 +305,34 @@ func TestAStandbyIsReplacedOnlyOnceTheHomeNeedsTheNextOneForItsLease(t *testing.
 		t.Error("the standby was not replaced")
 	}
 }
+
+func TestSpansWhoseWritesWaitAreBackfilledFirstAndTheSmallestOfThoseFirst(t *testing.T) {
+	w := newWorld(1, t.Fatalf)
+	defer w.scheduler.Close()
+	w.ranges = map[string]int{"ledger": 40, "payments": 1}
+	w.growTo(3)
+	w.mustSettle(time.Minute)
+	for _, table := range []adminapi.TableSpec{{Name: "history"}, {Name: "ledger", WaitRemote: true}, {Name: "payments", WaitRemote: true}} {
+		table.Replicas = 3
+		perform[adminapi.Progress](w, MethodCreateTable, table)
+	}
+	w.mustSettle(time.Minute)
+	w.cells[0].down = true
+	begin[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: w.cells[0].name, MaxLoss: time.Hour})
+	w.until(time.Minute, func() bool { return len(w.stored.Failovers) > 0 })
+	var protected []string
+	w.until(5*time.Minute, func() bool {
+		for _, table := range w.stored.Tables {
+			exposed := func(s fleet.Span) bool {
+				return s.Table == table.Name && (s.Standby == nil || s.Standby.Cell == w.cells[0].name)
+			}
+			if !slices.ContainsFunc(w.stored.Spans, exposed) && !slices.Contains(protected, table.Name) {
+				protected = append(protected, table.Name)
+			}
+		}
+		return len(protected) == len(w.stored.Tables)
+	})
+	if len(protected) != 4 || protected[0] != "payments" || protected[3] != "history" {
+		t.Errorf("the tables had standbys again in the order %v", protected)
+	}
+}

@@ -44,7 +44,8 @@ type world struct {
 	cells     []*modelCell
 	jobs      bool
 	keepers   bool
-	unchecked bool // A benchmark has no time for the invariants.
+	ranges    map[string]int // By table: those of each span.
+	unchecked bool           // A benchmark has no time for the invariants.
 }
 
 type delivery struct {
