@@ -231,14 +231,6 @@ func (g *globe) learn(m *fleet.Map) {
 	}
 }
 
-// These happen only with keepers.
-const (
-	keeperReplaced   Happening = "keeper replaced"
-	oldKeeperDropped Happening = "old keeper dropped"
-	tailApplied      Happening = "keeper's tail applied"
-	logRetired       Happening = "keeper's log retired"
-)
-
 func (g *globe) noteChange(old, s fleet.Span) {
 	for _, change := range []struct {
 		what Happening
@@ -273,11 +265,4 @@ func (g *globe) noteChange(old, s fleet.Span) {
 func describeSpan(s fleet.Span) string {
 	return fmt.Sprintf("span %d %s %04x-%04x epoch %d revision %d %s home %v standby %v incoming %v retired copies %v",
 		s.ID, s.Table, s.First>>48, s.Last>>48, s.Epoch, s.Revision, s.Phase, s.Home, s.Standby, s.Incoming, s.RetiredCopies) + describeLogs(s)
-}
-
-func describeLogs(s fleet.Span) string {
-	if len(s.Keepers())+len(s.Logs()) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" keeper %v old keeper %v retired logs %v whole %v", s.Keeper, s.OldKeeper, s.RetiredLogs, s.Whole)
 }
