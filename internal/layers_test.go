@@ -40,7 +40,7 @@ var layers = []layer{
 	{name: "soak test", packages: "lab/soak"},
 	{name: "benchmarks of streams", packages: "lab/streambench"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
-	{name: "models", packages: "lab/restoremodel lab/inventorymodel lab/statesearch"},
+	{name: "models", packages: "lab/restoremodel lab/keepermodel lab/inventorymodel lab/statesearch"},
 	{name: "simulation of inventories", packages: "lab/inventorysim"},
 	{name: "test runner", packages: "lab/testrunner lab/testjob", imports: "builds tools tasks expectations"},
 	{name: "planted bugs", packages: "lab/mutants", imports: "builds"},

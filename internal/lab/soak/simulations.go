@@ -29,6 +29,7 @@ var simulations = []simulation{
 	{"slow-machine-simulation", "TestSlowMachineSeeds", 10},
 	{"replacement-simulation", "TestReplacementSeeds", 7},
 	{"fleet-simulation", "TestFleetSeeds", 4},
+	{"keeper-simulation", "TestKeeperSeeds", 3},
 	{"cart-simulation", "TestCartSeeds", 2},
 	{"standing-order-simulation", "TestStandingOrderSeeds", 2},
 	{"shared-table-simulation", "TestSharedTableSeeds", 2},

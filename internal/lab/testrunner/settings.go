@@ -67,6 +67,7 @@ var simulated = []string{
 	"internal/jobs/scheduler",
 	"internal/lab/inventorymodel",
 	"internal/lab/inventorysim",
+	"internal/lab/keepermodel",
 	"internal/lab/mutants",
 	"internal/lab/restoremodel",
 	"internal/lab/sim",
