@@ -78,7 +78,8 @@ func (k keeperRules) withKeeper(s fleet.Span, cellName string) fleet.Span {
 	return s
 }
 
-// withFirstKeeper is for a span that begins an epoch, so that its writes can wait as soon as it opens.
+// withFirstKeeper is for a span that a failover promotes, so that its writes can wait as soon as it opens. One that moves has a
+// standby for that, and gets its keeper once it is open. A log that its home never verified would hold up a failover.
 func (k keeperRules) withFirstKeeper(s fleet.Span, except string) fleet.Span {
 	if !k.wanted(s) {
 		return s

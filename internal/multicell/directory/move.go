@@ -196,7 +196,7 @@ func (d *draft) handOver(s fleet.Span, newHome fleet.Copy) {
 		kept := d.bestLeftover(s, newHome)
 		next = withStandby(next, &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, newHome.Cell, kept.Cell)})
 	}
-	d.put(d.keepers().withFirstKeeper(next, ""), "moved")
+	d.put(next, "moved")
 }
 
 // bestLeftover picks the next standby from the copies that a move leaves over.
