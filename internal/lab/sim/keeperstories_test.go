@@ -174,6 +174,23 @@ func TestStoryAFailoverTakesTheTailOfManyRanges(t *testing.T) {
 	})
 }
 
+func TestStoryATailJoinsOnToAStandbyThatHasHadNothingSinceAMove(t *testing.T) {
+	settings := plainFleet()
+	settings.cells = 4
+	tellOfKeepers(t, settings, func(sc *scene) {
+		before := sc.span()
+		sc.routes.detained = func(p *rangeCall) bool {
+			pull := pullIn(&p.cmd)
+			return pull != nil && pull.Epoch > before.Epoch && p.to.name == sc.span().Home.Cell && p.cmd.Table == sc.span().Home.Table
+		}
+		sc.drain(sc.home)
+		sc.expect("the span had moved, and had a keeper", func() bool { return sc.span().Epoch > before.Epoch && sc.span().Keeper != nil })
+		sc.serve(sc.waitedWrite())
+		report := sc.logReport(*sc.span().Keeper)
+		sc.must(report.Start == 0 && report.Through != 0, "the keeper reports %+v", report)
+	})
+}
+
 func TestStoryWaitingWritesWorkAsSoonAsAFailoverHasOpenedTheirSpan(t *testing.T) {
 	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.routes.detained = func(p *rangeCall) bool { // No backfill gets anywhere.

@@ -160,7 +160,7 @@ func (p keeperPull) acknowledge(k *Keeper) error {
 func (p keeperPull) fetch(answer *Kept) ([]byte, error) {
 	e, has := p.e, &answer.Has
 	o := &e.batch.Meta.Span.Backlog
-	if gone := min(o.Floor, o.Last); gone > has.Closed {
+	if gone := min(o.Floor, o.Last); gone > max(has.Closed, o.Start) { // The standby has all from before the epoch.
 		has.Missed, has.Closed = gone, gone
 	}
 	pull := Pull{Bounds: p.Bounds, Limit: p.Limit, Room: p.Room, Now: p.Now}
@@ -168,7 +168,7 @@ func (p keeperPull) fetch(answer *Kept) ([]byte, error) {
 		pull.AtLeast = p.AtLeast
 	}
 	var pulled Pulled
-	entries, err := e.shipments(pull, has.Closed, e.close(pull), &pulled)
+	entries, err := e.shipments(pull, max(has.Closed, o.Start), e.close(pull), &pulled)
 	has.Closed, answer.NextSize = max(has.Closed, pulled.To), pulled.NextSize
 	if err != nil || len(entries) == 0 {
 		return nil, err
