@@ -1,0 +1,116 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/cellstone/checker/internal/history"
+)
+
+// checkFailovers holds what each failover dropped to what it stated.
+func (c *checker) checkFailovers(all []*ledger, failovers []*failover) {
+	horizons := c.horizons()
+	for _, f := range failovers {
+		for _, st := range f.Streams {
+			cut := &cut{failover: f, stream: st, lastKept: map[int]*history.Call{}}
+			cut.vouched = history.Time(entry(horizons, stream{st.Home, st.Standby}).before(f.Begin).value)
+			cut.back, cut.adopted = c.adoptedAfter(f, st.Standby)
+			for _, l := range all {
+				if epoch := l.epochEndedBy(f); epoch != 0 && l.heir(epoch) == st.Standby {
+					c.addToCut(cut, l, epoch)
+				}
+			}
+			c.checkCut(cut)
+		}
+		c.checkSalvage(all, f)
+	}
+	for _, l := range all {
+		for _, d := range l.dropped {
+			if !c.expect("dropped-more", slices.ContainsFunc(d.by.Streams, func(s history.Stream) bool { return s.Standby == d.heir })) {
+				c.fail("dropped-more", "%v went to %q, and the failover stated no such stream", d.Call, d.heir)
+			}
+		}
+	}
+}
+
+// A cut is what a failover kept and dropped of one stream.
+type cut struct {
+	*failover
+	stream  history.Stream
+	vouched history.Time // Status had said that the standby had all up to then.
+	back    *setback     // Of the standby, if the operator adopted it afterwards.
+	adopted []string
+
+	dropped  []*history.Call
+	givenUp  []*history.Call       // What the adopted standby had lost by going back. A salvage must still list it.
+	lastKept map[int]*history.Call // By client.
+}
+
+func (l *ledger) epochEndedBy(f *failover) (epoch uint64) {
+	for _, call := range l.calls {
+		if call.Answered() && call.Kind != history.Remote && call.Cell == f.Cell && call.Begin < f.End {
+			epoch = max(epoch, call.Epoch)
+		}
+	}
+	return epoch
+}
+
+// addToCut adds a ledger's writes, and demands that none was dropped that the standby was said to have.
+func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
+	safe := new(history.Call) // The acknowledgment that vouched for the most.
+	for _, a := range l.calls {
+		if !a.Wrote() || a.Epoch != epoch {
+			continue
+		}
+		if a.Lag >= 0 && a.Begin-a.Lag > safe.Begin-safe.Lag {
+			safe = a
+		}
+		if b := cut.lastKept[a.Client]; l.kept(a) && a.Door == history.Go && !a.Duplicate && (b == nil || a.Begin > b.Begin) {
+			cut.lastKept[a.Client] = a
+		}
+	}
+	for _, d := range l.dropped {
+		if d.by != cut.failover {
+			continue
+		}
+		copiedBy := d.End + max(0, d.Lag) + history.DateError
+		if c.rangeOf(l.key, cut.adopted) != "" && d.Version <= cut.stream.CutOff.UnixMicro() {
+			if cut.givenUp = append(cut.givenUp, d.Call); !c.expect("dropped-more", copiedBy > cut.back.from) {
+				c.fail("dropped-more", "%v is older than the disks that %s went back to", d.Call, cut.stream.Standby)
+			}
+			continue
+		}
+		cut.dropped = append(cut.dropped, d.Call)
+		// No rule can keep a write at a standby whose disks are put back to before it. It must still be stated and listed.
+		restored := c.setbackOf(cut.stream.Standby, d.Begin, copiedBy) != nil
+		if !c.expect("dropped-safe", !d.Wait && d.End >= safe.Begin-safe.Lag && d.End >= cut.vouched || restored) {
+			c.fail("dropped-safe", "%v; status had vouched for all up to %v, and an acknowledgment was %v", d.Call, cut.vouched, safe)
+		}
+	}
+}
+
+func (c *checker) checkCut(cut *cut) {
+	st := cut.stream
+	first, last := history.Never, history.Time(0)
+	for _, d := range cut.dropped {
+		first, last = min(first, d.End), max(last, d.Begin)
+		if !c.expect("dropped-more", d.Version > st.CutOff.UnixMicro()) { // A version is its cell's time, in microseconds.
+			c.fail("dropped-more", "%v is before the cut-off %v", d, st.CutOff)
+		}
+		if !c.expect("cut-off", d.End > history.Time(st.CutOff.UnixMicro())-history.Second/10) {
+			c.fail("cut-off", "%v was dropped, but the cut-off is %v", d, st.CutOff)
+		}
+	}
+	for _, d := range slices.Concat(cut.dropped, cut.givenUp) {
+		if b := cut.lastKept[d.Client]; b != nil && !d.Duplicate && !c.expect("dropped-hole", b.Begin < d.End) {
+			c.fail("dropped-hole", "%v was dropped, but %v was kept", d, b)
+		}
+	}
+	length, stated := max(0, last-first), history.Time(-history.Second)
+	if st.PossibleLoss != nil {
+		if stated = history.Millis(*st.PossibleLoss); !c.expect("dropped-more", length <= stated) {
+			c.fail("dropped-more", "%s to %s lost %.3fs, but stated %.3fs", st.Home, st.Standby, length.Seconds(), stated.Seconds())
+		}
+	}
+	c.fact("failover at %v, %s to %s: dropped %d acknowledged writes over %.1fs; stated %.1fs",
+		cut.Begin, st.Home, st.Standby, len(cut.dropped), length.Seconds(), stated.Seconds())
+}
