@@ -34,15 +34,17 @@ type cartStory struct {
 	writes        []history.CartCall // Those that may have been applied, by Begin.
 	canceled      history.Time       // When the first cancel that may have been applied began.
 	givenUp       bool               // The operator accepted the loss of a time in which it had a call.
+	holdsUndone   bool               // It is durable, and a failover came at such a time.
 }
 
-func storyOf(cart *history.Cart, givenUp []*failover) *cartStory {
+func (c *checker) storyOf(cart *history.Cart, failovers, givenUp []*failover) *cartStory {
 	s := &cartStory{Cart: cart, canceled: history.Never}
 	s.final, s.known = cart.Final()
 	for i := range cart.Calls {
 		call := &cart.Calls[i]
-		s.givenUp = s.givenUp || slices.ContainsFunc(givenUp,
-			func(f *failover) bool { return f.Cell == cart.Cell() && f.mayDrop(call.Begin, call.End) })
+		hit := func(f *failover) bool { return f.Cell == cart.Cell() && f.mayDrop(call.Begin, call.End) }
+		s.givenUp = s.givenUp || slices.ContainsFunc(givenUp, hit)
+		s.holdsUndone = s.holdsUndone || c.Waits && slices.ContainsFunc(failovers, hit)
 		if call.MayWrite() {
 			if s.writes = append(s.writes, *call); call.Op == "cancel" {
 				s.canceled = min(s.canceled, call.Begin)
@@ -62,6 +64,21 @@ func storyOf(cart *history.Cart, givenUp []*failover) *cartStory {
 	return s
 }
 
+// lasting returns the cart with only the answers that must have lasted. If its holds may have been undone, each may or may not have applied.
+func (s *cartStory) lasting() *history.Cart {
+	if !s.holdsUndone {
+		return s.Cart
+	}
+	cart := *s.Cart
+	cart.Calls = slices.Clone(cart.Calls)
+	for i := range cart.Calls {
+		if call := &cart.Calls[i]; call.State == "held" {
+			call.Outcome = history.Unknown
+		}
+	}
+	return &cart
+}
+
 // mayBeLost reports whether the cart's order is one that the operator gave up.
 func (s *cartStory) mayBeLost() bool { return s.givenUp && s.waited == nil }
 
@@ -78,7 +95,7 @@ func (c *checker) checkCarts(failovers []*failover) {
 			}
 			continue
 		}
-		s := storyOf(cart, givenUp)
+		s := c.storyOf(cart, failovers, givenUp)
 		for _, call := range cart.Calls {
 			if c.checkCartCall(s, call); !call.Answered() || call.Code == "sold_out" {
 				outcomes[string(call.Outcome)+" "+call.Code]++
@@ -96,6 +113,7 @@ func (c *checker) checkCarts(failovers []*failover) {
 		possible.addPossible(s)
 	}
 	c.checkUnits(sold, readable)
+	c.checkTallies(readable)
 	c.checkOversold(certain)
 	c.checkSoldOut(possible)
 	c.fact("%d carts, %d changes of stock, %d items: %v", len(c.Carts), len(c.Restocks), len(c.Counts), outcomes)
@@ -118,6 +136,9 @@ func (c *checker) checkCartCall(s *cartStory, call history.CartCall) {
 		!c.expect("cart-expiry", call.Expires > call.Begin+call.For-history.DateError && call.Expires < call.End+call.For+history.DateError) {
 		c.fail("cart-expiry", "%v expires at %v", call, call.Expires)
 	}
+	if c.Waits && !call.Closed {
+		c.checkStillFinished(s.Cart, call.State, call.GotLines, call)
+	}
 	refund := call.Op == "cancel" && call.State == "canceled" && s.waited != nil && s.waited.Begin < call.End
 	if refund && s.known && !c.expect("cart-cancel", s.final.State == "canceled") {
 		c.fail("cart-cancel", "at the end it is %v: %v", s.final, s.Cart)
@@ -126,7 +147,7 @@ func (c *checker) checkCartCall(s *cartStory, call history.CartCall) {
 
 // checkCartEnd holds a cart's last state to its answers, and reports whether an acknowledged order is gone.
 func (c *checker) checkCartEnd(s *cartStory) (gone bool) {
-	if !s.givenUp && !c.expect("cart-once", c.fits(s.Cart)) {
+	if !s.givenUp && !c.expect("cart-once", c.fits(s.lasting())) {
 		c.fail("cart-once", "no order explains the answers of %v", s.Cart)
 	}
 	if !c.expect("unreadable", s.known) {
@@ -144,4 +165,35 @@ func (c *checker) checkCartEnd(s *cartStory) (gone bool) {
 		c.fail("cart-lost", "at the end it is %v: %v", s.final, s.Cart)
 	}
 	return !kept
+}
+
+// checkStillFinished holds the end of a durable cart to a state that an answer or the feed showed.
+func (c *checker) checkStillFinished(cart *history.Cart, state, lines string, shown any) {
+	final, known := cart.Final()
+	if !known || state == "" || state == "held" {
+		return
+	}
+	kept := final.State == state && (state != "placed" || final.GotLines == lines)
+	refunded := state == "placed" && final.State == "canceled" &&
+		slices.ContainsFunc(cart.Calls, func(call history.CartCall) bool { return call.Op == "cancel" && call.MayWrite() })
+	if !c.expect("cart-durable", kept || refunded) {
+		c.fail("cart-durable", "%v was shown, but at the end it is %v: %v", shown, final, cart)
+	}
+}
+
+// checkTallies demands that each customer's counter is the number of their orders that stand.
+func (c *checker) checkTallies(readable bool) {
+	orders := map[[2]string]int64{}
+	for _, cart := range c.Carts {
+		if final, _ := cart.Final(); final.State == "placed" {
+			orders[[2]string{cart.Customer, cart.Cell()}]++
+		}
+	}
+	for _, t := range c.Tallies {
+		if want := orders[[2]string{t.Customer, t.Cell}]; !c.expect("unreadable", t.Error == "") {
+			c.fail("unreadable", "%+v", *t)
+		} else if readable && !c.expect("cart-keys", t.Orders == want) {
+			c.fail("cart-keys", "%+v, but %d orders stand", *t, want)
+		}
+	}
 }

@@ -31,7 +31,8 @@ func TestChecksNoticePlantedFaults(t *testing.T) {
 		"lost", "unreadable", "stale", "linearizable", "order", "books", "retry", "invalid", "clock", "keys",
 		"backward", "watermark", "lag", "lag-moved", "fence", "dropped-safe", "dropped-more", "cut-off", "dropped-hole",
 		"salvage", "salvage-deletes", "restore", "backup-rows", "backup-ids", "table-gone", "table-kept",
-		"cart-units", "cart-whole", "cart-lost", "cart-cancel", "two-instances", "task-write", "rerun", "job-dropped", "timeout", "logs",
+		"cart-units", "cart-whole", "cart-lost", "cart-cancel", "cart-durable", "cart-keys",
+		"two-instances", "task-write", "rerun", "job-dropped", "timeout", "logs",
 	} {
 		t.Run(rule, func(t *testing.T) {
 			h := rightRecord()

@@ -198,6 +198,13 @@ var faults = map[string]func(*history.History){
 		})
 		cart.Calls[i].State = "placed"
 	},
+	"cart-durable": func(h *history.History) { // A canceled cart is forgotten.
+		cart, i := cartWith(h, func(cart *history.Cart, c history.CartCall) bool {
+			return c.Final && c.State == "canceled" && cart.Calls[0].State != ""
+		})
+		h.Waits, cart.Calls[i].State = true, ""
+	},
+	"cart-keys": func(h *history.History) { h.Tallies[0].Orders++ },
 	"cart-expiry": func(h *history.History) {
 		cart, i := cartWith(h, func(_ *history.Cart, c history.CartCall) bool { return c.Final && c.State == "expired" })
 		cart.Calls[i].State = "held"

@@ -165,6 +165,11 @@ func (c *checker) checkCartFeed(v *view, failovers []*failover) {
 				orders++
 			}
 		}
+		for _, ch := range slices.Concat(v.stands[cart.ID], v.withdrawn[cart.ID]) {
+			if c.Waits {
+				c.checkStillFinished(cart, ch.State, ch.Lines, ch)
+			}
+		}
 		final, ok := cart.Final()
 		if !ok || v.Error != "" {
 			continue

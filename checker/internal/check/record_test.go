@@ -134,8 +134,9 @@ func (m *model) addCarts() {
 		}
 		calls = append(calls, answer("get", calls[len(calls)-1].State))
 		calls[len(calls)-1].Final = true
-		m.Carts = append(m.Carts, &history.Cart{ID: id, Made: start, Calls: calls})
+		m.Carts = append(m.Carts, &history.Cart{ID: id, Customer: "81", Made: start, Calls: calls})
 	}
+	m.Tallies = []*history.Tally{{Customer: "81", Cell: "west-1", Orders: 1}}
 	for _, item := range []string{"mug", "pot"} {
 		m.Restocks = append(m.Restocks, &history.Restock{Item: item, By: 5, Begin: start, End: start + tick})
 		m.Counts = append(m.Counts, &history.Count{Item: item, Available: 4, All: "placed", OneMore: "sold_out"})

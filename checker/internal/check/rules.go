@@ -48,6 +48,8 @@ var rules = [][2]string{
 	{"cart-once", "P25 a cart's answers fit one order of its calls, in which it is placed at most once and does not expire early"},
 	{"cart-lost", "P26 an acknowledged order is there at the end, unless the operator gave it up and it had not waited for the standby"},
 	{"cart-cancel", "P26 so is an acknowledged cancel of an order that had waited"},
+	{"cart-durable", "P29 an order, a cancel or an expiry that an answer or the feed showed is there at the end"},
+	{"cart-keys", "carts.md a customer's keys change once with each order, and once with its cancel"},
 	{"cart-expiry", "carts.md a hold lasts as long as was asked, and then expires"},
 	{"sold-out", "P27 sold_out is never said while enough units were certainly in no cart"},
 	{"cart-serves", "carts.md 95% of the carts with deep stock are placed, in each cell that a scene's faults must not stop"},

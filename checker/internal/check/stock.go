@@ -29,7 +29,7 @@ func (c claims) addCertain(s *cartStory) {
 	if s.placed != nil && !s.mayBeLost() {
 		c.add(history.LinesOf(s.placed.GotLines), s.placed.End, s.canceled)
 	}
-	if len(s.writes) > 0 && s.writes[0].State == "held" && !s.givenUp {
+	if len(s.writes) > 0 && s.writes[0].State == "held" && !s.givenUp && !s.holdsUndone {
 		hold, until := s.writes[0], s.writes[0].Expires-history.DateError
 		if len(s.writes) > 1 {
 			until = min(until, s.writes[1].Begin)

@@ -32,12 +32,13 @@ const (
 
 // A Cart is one id, and every call that was made with it.
 type Cart struct {
-	ID    string
-	From  string // The shopper's cell.
-	Made  Time
-	Deep  bool // It is placed at once, with deep items alone.
-	After bool // It was placed after the stock was counted.
-	Calls []CartCall
+	ID       string
+	From     string // The shopper's cell.
+	Customer string // If set, its order adds 1 to that customer's counter, and its cancel takes that off.
+	Made     Time
+	Deep     bool // It is placed at once, with deep items alone.
+	After    bool // It was placed after the stock was counted.
+	Calls    []CartCall
 }
 
 type CartCall struct {
@@ -86,6 +87,12 @@ type Count struct {
 	Item, Error  string
 	Available    int64
 	All, OneMore string // What came of an order for all those units, and then of one for another.
+}
+
+// A Tally is a customer's counter of orders in one cell, at the end.
+type Tally struct {
+	Customer, Cell, Error string
+	Orders                int64
 }
 
 // A WireInt is an integer that JSON may have in quotes.

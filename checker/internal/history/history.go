@@ -23,6 +23,7 @@ type History struct {
 	Begin, End Time   // Of the load.
 	Pace       Time   // Between two writes to a quiet ledger.
 	Table      string
+	Waits      bool // The inventory if there is one, and otherwise the table, was made with --wait-remote.
 	RowSize    int
 	Repeats    bool // Writes with own request ids are repeated at the end, and in each restored fleet.
 	LagLimit   Time // The table's, if it has one.
@@ -44,6 +45,7 @@ type History struct {
 	Carts      []*Cart
 	Restocks   []*Restock
 	Counts     []*Count
+	Tallies    []*Tally
 	Consumers  []*Consumer
 	Probes     []Probe
 }

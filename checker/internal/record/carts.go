@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,10 +11,17 @@ import (
 	"github.com/cellstone/checker/internal/history"
 )
 
+const customers = 16
+
 func (r *recorder) newCart(from string) *history.Cart {
 	var out struct{ ID string }
 	c := &history.Cart{From: from, Made: history.Now()}
-	if outcome, _ := r.gatewayIn(from).post("InventoryService/NewCartId", map[string]any{}, &out, history.Timeout); outcome != history.OK {
+	in := map[string]any{}
+	if r.customers && from != "" {
+		c.Customer = fmt.Sprint(rand.IntN(customers))
+		in["customer"] = c.Customer
+	}
+	if outcome, _ := r.gatewayIn(from).post("InventoryService/NewCartId", in, &out, history.Timeout); outcome != history.OK {
 		return nil
 	}
 	r.mu.Lock()
@@ -36,6 +42,9 @@ func (r *recorder) cartCall(g *gateway, cart *history.Cart, c history.CartCall, 
 	case "place":
 		c.Order = "order " + cart.ID
 		in["order"], in["wait_remote"] = c.Order, c.Wait
+	}
+	if by := map[string]int{"place": 1, "cancel": -1}[c.Op]; by != 0 && cart.Customer != "" {
+		in["customer"], in["ops"] = cart.Customer, []any{map[string]any{"add": map[string]any{"key": "orders", "by": by, "ttl": "3600s"}}}
 	}
 	var out struct {
 		Applied, Duplicate         bool
@@ -118,6 +127,9 @@ func (r *recorder) shopper(cell string) {
 	}
 	place, cancel := history.CartCall{Op: "place", Wait: r.standbys && rand.IntN(5) == 0}, history.CartCall{Op: "cancel"}
 	hold := history.CartCall{Op: "hold", Lines: r.basket(false), For: history.LongestHold}
+	if r.h.Waits { // A failover may drop the hold.
+		place.Lines = hold.Lines
+	}
 	switch n := rand.IntN(12); {
 	case n < 5:
 		if place.Lines = hold.Lines; r.shop(cart, place) && n == 0 {
@@ -136,7 +148,9 @@ func (r *recorder) shopper(cell string) {
 		r.later(rand.N(2*time.Millisecond), cart, cancel)
 		r.shop(cart, place)
 	case n == 9:
-		hold.Lines = r.basket(false)
+		if hold.Lines = r.basket(false); r.h.Waits {
+			place.Lines = hold.Lines
+		}
 		r.shop(cart, hold)
 		fallthrough
 	default:
@@ -212,64 +226,4 @@ func each[T any](list []T, f func(T)) {
 		})
 	}
 	wg.Wait()
-}
-
-// finishCarts repeats every change of stock, reads every cart once its hold has ended, counts each item, and then buys all that is left.
-func (r *recorder) finishCarts() {
-	each(r.h.Restocks, func(s *history.Restock) {
-		r.insist(func() error {
-			if !r.restock(s, 5*time.Second) {
-				return errors.New("not yet")
-			}
-			return nil
-		})
-	})
-	each(r.h.Carts, func(cart *history.Cart) {
-		r.insist(func() error {
-			c := r.cartCall(r.gatewayIn(""), cart, history.CartCall{Op: "get"}, 5*time.Second)
-			if c.Outcome != history.OK && c.Outcome != history.Failed || c.Closed || c.State == "held" {
-				return errors.New("not yet")
-			}
-			return nil
-		})
-		cart.Calls[len(cart.Calls)-1].Final = true
-	})
-	for _, s := range r.h.Restocks {
-		if !slices.ContainsFunc(r.h.Counts, func(c *history.Count) bool { return c.Item == s.Item }) {
-			r.h.Counts = append(r.h.Counts, &history.Count{Item: s.Item})
-		}
-	}
-	buy := func(item string, quantity int64) (result string) {
-		cart := r.newCart("")
-		if cart == nil {
-			return "no id"
-		}
-		cart.After = true
-		for range 5 {
-			c := r.cartCall(r.gatewayIn(""), cart, history.CartCall{Op: "place", Lines: fmt.Sprint(item, "=", quantity)}, 10*time.Second)
-			if result = cmp.Or(c.State, c.Code); c.Outcome == history.OK || c.Outcome == history.Failed {
-				break
-			}
-			time.Sleep(time.Second)
-		}
-		return result
-	}
-	each(r.h.Counts, func(c *history.Count) {
-		c.Error = r.insist(func() error {
-			var out struct {
-				Available   history.WireInt
-				Exact       bool
-				Unreachable []string
-			}
-			outcome, code := r.gatewayIn("").post("InventoryService/GetStock", map[string]any{"item": c.Item}, &out, 5*time.Second)
-			if c.Available = int64(out.Available); outcome != history.OK || !out.Exact {
-				return fmt.Errorf("%s %s %+v", outcome, code, out)
-			}
-			return nil
-		})
-		if c.All = "placed"; c.Error == "" && c.Available > 0 {
-			c.All = buy(c.Item, c.Available)
-		}
-		c.OneMore = buy(c.Item, 1)
-	})
 }

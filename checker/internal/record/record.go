@@ -32,6 +32,7 @@ type options struct {
 	waitFor                     time.Duration
 	rewait                      bool
 	flood                       int
+	customers                   bool
 	slots, vouchers, feed, jobs bool
 	checkout                    int
 	probed                      []string
@@ -99,6 +100,8 @@ func (r *recorder) parseFlags(args []string) {
 	fs.BoolVar(&r.slots, "slots", true, "write keys that have one owner each, some with ttls")
 	fs.BoolVar(&r.vouchers, "vouchers", false, "also put keys that are soon deleted, or expire")
 	fs.BoolVar(&r.feed, "feed", false, "also follow the table's change feed")
+	fs.BoolVar(&r.h.Waits, "waits", false, "the table, or with -carts the inventory, was made with --wait-remote")
+	fs.BoolVar(&r.customers, "customers", false, "with -carts, orders also count themselves in a customer's key")
 	fs.BoolVar(&r.jobs, "jobs", false, "also run jobs")
 	fs.IntVar(&r.checkout, "checkout", 0, "with -jobs, also run a service of this many tasks that each need a whole checkout node")
 	fs.Func("probe", "also call this `table`, which the scene may drop and create again; can be repeated", func(name string) error {
