@@ -100,7 +100,7 @@ func TestJobsOutliveTheirCell(t *testing.T) {
 	sh.ok("dev", "restart", home)
 	sh.ok("cell", "failback", home)
 	sh.awaitJob("big", object{"home": home, "counts": object{"running": 3.0}})
-	sh.ok("cell", "salvage", home).has(`{"writes": []}`)
+	sh.ok("cell", "salvage", home).has(`{"writes": [], "jobs": []}`)
 
 	if err := os.WriteFile(gate, nil, 0o644); err != nil {
 		t.Fatal(err)

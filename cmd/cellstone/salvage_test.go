@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -94,6 +95,30 @@ func TestSalvageForgetsOnlyWhatItHasWrittenOut(t *testing.T) {
 	// The directory refuses to forget while it is busy with the span, and the operator then tries again.
 	sh.eventually("the runbook's last step succeeds", func() bool { return sh.bash(dir, forget).exit == 0 })
 	sh.ok("cell", "salvage", "east-1").has(`{"writes": []}`)
+}
+
+// The update is stored by the job's home, which cannot copy it.
+func TestASalvageListsAJobAsAFileThatRunsAgain(t *testing.T) {
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=1")
+	service := func(priority string) string {
+		return sh.fileOf("web.yaml", "name: web", "kind: service", "count: 0", "command: [sleep, '600']", "priority: "+priority)
+	}
+	home := sh.insist("job", "run", service("10")).object()["home"].(string)
+	addr, token := sh.listenerIn(home)
+	sh.ok("dev", "cut", "east-1", "--from", "west-1")
+	sh.eventually("the home has stored the update", func() bool {
+		sh.run("job", "run", service("20"), "--addr="+addr, "--token="+token, "--timeout=2s")
+		return sh.run("job", "status", "web", "--addr="+addr, "--token="+token).object()["priority"] == 20.0
+	})
+	sh.ok("cell", "failover", home, "--max-loss=1h")
+	sh.ok("dev", "heal")
+
+	listed := sh.insist("cell", "salvage", home).has(`{"writes": [], "jobs": [{"name": "web", "spec": {"priority": 20}}]}`)
+	sh.text("cell", "salvage", home).exits(0).says("(jobs)\tweb\t{")
+	spec, err := json.Marshal(listed.list("jobs")[0]["spec"])
+	sh.must(err)
+	sh.insist("job", "run", sh.fileOf("again.json", string(spec))).has(`{"change": "updated"}`)
+	sh.insist("cell", "salvage", home, "--forget").has(`{"jobs": []}`)
 }
 
 // Each case is an order for one of an item of its own. Dropped is its state in the old home, and the rest is what

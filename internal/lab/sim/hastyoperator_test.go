@@ -33,15 +33,28 @@ const (
 
 func TestHastyOperatorSeeds(t *testing.T) {
 	leaveToFullRun(t)
-	wanted := Happenings{lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit, lostDeleteUndone, ownIDRecalled, lostExpiredListed, restartAdopted, cellGivenUp}
+	wanted := Happenings{lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit, lostDeleteUndone, ownIDRecalled, lostExpiredListed, restartAdopted, cellGivenUp, lostJobListed}
 	sweep(t, runHastyOperator, seedsToRun(quickHastySeeds), quickHastySeeds, wanted)
+}
+
+// A hastyPart is what one feature adds to a run. Any field may be nil.
+type hastyPart struct {
+	steps   []func(*site) // They join the operator's.
+	recover func()        // Once the faults have ended and the fleet has settled, and before the last salvages.
+	check   func()        // At the very end.
+}
+
+// hastyParts begin, in order, before the first step. Each has a file of its own, and may decide to sit a run out.
+var hastyParts = []func(*hastyOperator) hastyPart{
+	(*hastyOperator).submitJobs,
 }
 
 type hastyOperator struct {
 	*receipts
 	snapshots map[*site][]cellSnapshot
 	tables    int
-	adopted   map[uint32]uint64 // By span: the last epoch that an adoption has named.
+	seed      uint64
+	parts     []hastyPart
 }
 
 type cellSnapshot struct {
@@ -58,9 +71,11 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
-		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, adopted: map[uint32]uint64{}}
+		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, seed: seed}
 		o.keepShopping(pick(g.dice, 100*ms, 500*ms))
-		o.keepSubmitting(2 * time.Second)
+		for _, begin := range hastyParts {
+			o.parts = append(o.parts, begin(o))
+		}
 		for _, s := range g.cells {
 			g.wait(g.between(0, 2*time.Second))
 			o.snapshot(s)
@@ -69,17 +84,20 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 			o.followStatus, o.followStatus, o.adopt, o.failOver, o.failBack, o.drain, o.trySalvage, o.cutLink, o.cutPower, o.mend, o.mend,
 			o.split, o.createTable, o.restartAlone, o.giveUp, o.stopDirectory, o.drainCutStandby, o.loseCutHome, o.loseCutHome, o.surge,
 		}
-		if seed%5 != 0 { // Only while no cell has gone back is a salvage exact.
+		if o.mayGoBack() {
 			steps = append(steps, o.snapshot, o.snapshot, o.restore, o.restore, o.restore, o.trust, o.restoreUnseen, o.restoreUnseen)
 		}
 		if seed%3 == 0 {
 			steps = append(steps, o.changesOfMachines()...)
 		}
+		for _, part := range o.parts {
+			steps = append(steps, part.steps...)
+		}
 		for range 4 + g.IntN(12) {
 			pick(g.dice, steps...)(pick(g.dice, g.cells...))
 			g.wait(g.around(500*ms, 12*time.Second))
 		}
-		if seed%5 == 0 { // Amid other faults, --not-restored is nearly always refused.
+		if !o.mayGoBack() { // Amid other faults, --not-restored is nearly always refused.
 			o.mend(nil)
 			g.wait(20 * time.Second)
 			for _, s := range g.cells {
@@ -90,8 +108,16 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 		}
 		o.recoverFully()
 		o.mustBeServedOrListed()
+		for _, part := range o.parts {
+			if part.check != nil {
+				part.check()
+			}
+		}
 	})
 }
+
+// mayGoBack reports whether any disks may be put back in this run. Only while none are is a salvage exact.
+func (o *hastyOperator) mayGoBack() bool { return o.seed%5 != 0 }
 
 func (o *hastyOperator) step(format string, args ...any) { o.tracef(nil, "step: "+format, args...) }
 
@@ -141,37 +167,14 @@ func (o *hastyOperator) trust(s *site) {
 func (o *hastyOperator) adopt(s *site) { o.adoptAs(adminapi.AdoptRequest{Cell: s.name}) }
 
 func (o *hastyOperator) adoptAs(req adminapi.AdoptRequest) {
-	before := o.chronicle.Map
 	reply, err := ask[adminapi.Adopted](o.directory, directory.MethodAdopt, req)
 	o.step("adopt %+v: %d spans, %v", req, len(reply.Spans), err)
-	if req.NotRestored { // It drops nothing.
-		if err == nil && !reply.Repeat {
-			o.note(restartAdopted, nil)
-		}
-		return
-	}
-	if err == nil && !reply.Repeat {
+	switch {
+	case err != nil || reply.Repeat:
+	case req.NotRestored:
+		o.note(restartAdopted, nil)
+	default:
 		o.note(homeAdopted, nil)
-		o.giveUpJobs(func(span fleet.Span) bool { // A retired copy lacks the jobs that were accepted after it, as the command says.
-			was, _ := before.Span(span.ID)
-			moved := span.HomeBehind || slices.Contains(reply.JobsMovedTo, span.Home.Cell)
-			return len(reply.JobsMovedTo) > 0 && was.Home.Cell == req.Cell && was.Standby == nil && moved
-		})
-	}
-	for _, named := range reply.Spans {
-		if o.adopted[named.ID] != named.Epoch { // A repeat does not excuse the jobs that have been accepted since.
-			o.adopted[named.ID] = named.Epoch
-			o.giveUpJobs(func(span fleet.Span) bool { return named.ID == uint32(span.ID) })
-		}
-	}
-}
-
-// giveUpJobs excuses the jobs of some spans. No salvage lists jobs, so the command that gives them up must say so.
-func (o *hastyOperator) giveUpJobs(named func(fleet.Span) bool) {
-	for _, r := range o.all {
-		if s := o.spanFor(r); s.System() && named(s) {
-			r.excused = true
-		}
 	}
 }
 
@@ -183,17 +186,12 @@ func (o *hastyOperator) failOver(s *site) {
 func (o *hastyOperator) failOverAs(req adminapi.FailoverRequest) {
 	s := o.site(req.Cell)
 	o.step("fail over %+v", req)
-	before, held := o.chronicle.Map.Spans, o.census(s)
+	held := o.census(s)
 	atHome := slices.DeleteFunc(slices.Clone(o.all), func(r *receipt) bool {
 		return r.excused || !slices.Contains(held[r], o.spanFor(r).Home)
 	})
 	f, err := o.operator.awaitFailover(req)
 	o.step("failed over %s: %d spans, %v", s.name, f.Spans, err)
-	if err == nil && f.Loss == nil {
-		o.giveUpJobs(func(span fleet.Span) bool {
-			return slices.ContainsFunc(before, func(old fleet.Span) bool { return old.ID == span.ID && old.Home.Cell == s.name })
-		})
-	}
 	if err != nil || f.Repeat || f.Loss == nil || len(f.Streams) == 0 {
 		return
 	}
@@ -283,7 +281,7 @@ func (o *hastyOperator) salvage(s *site) error {
 		if span.HasOutgoingIn(s.name) || span.Home.Cell == s.name && span.Phase == fleet.Fenced {
 			return fmt.Errorf("this is changing: %s", describeSpan(span))
 		}
-		if !span.System() && slices.ContainsFunc(span.Followers(), func(f fleet.Follower) bool { return f.Cell == s.name }) {
+		if slices.ContainsFunc(span.Followers(), func(f fleet.Follower) bool { return f.Cell == s.name }) {
 			followed = append(followed, span)
 		}
 		for _, r := range span.RetiredCopies {
@@ -333,6 +331,11 @@ func (o *hastyOperator) recoverFully() {
 		return errors.New(overview.Unsettled)
 	})
 	o.settle()
+	for _, part := range o.parts {
+		if part.recover != nil {
+			part.recover()
+		}
+	}
 	for _, s := range o.cells {
 		o.await("the salvage of "+s.name, func() error { return o.salvage(s) })
 	}

@@ -5,13 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
-	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // receipts record acknowledged writes, and judge a fleet in which any number of cells may lose data. A write is excused
@@ -21,6 +17,7 @@ type receipts struct {
 	all    []*receipt
 	held   map[*site]holdings // As of each cell's last census.
 	listed map[listing]bool
+	jobs   []fleet.DroppedJob // That salvages have listed.
 
 	wentBack  map[*site]bool // The cells whose disks have been changed.
 	checkouts []func()       // Of baskets. Each works once.
@@ -30,7 +27,8 @@ type receipts struct {
 type receipt struct {
 	table, key string
 	position   keyspace.Position
-	op         kv.Op // Of the same transaction. A copy that has key must have had it.
+	op         kv.Op       // Of the same transaction. A copy that has key must have had it.
+	job        *jobRequest // If it is for one. The job's row must then show the request.
 	home       fleet.Copy
 	epoch      uint64
 	acked      time.Duration
@@ -80,28 +78,6 @@ func (rs *receipts) write(r *receipt, acknowledged func()) {
 	})
 }
 
-// keepSubmitting submits jobs with no tasks. The receipt for each is its row in the jobs' table.
-func (rs *receipts) keepSubmitting(mean time.Duration) {
-	rs.every(mean, func() bool {
-		spec := rs.owners.plainService(cell.PoolCheckout, 0).Spec
-		req := adminapi.SubmitRequest{Spec: spec, RequestID: spec.Name}
-		call(rs.owners.home(spec.Name), scheduler.MethodSubmit, req, time.Second, func(accepted adminapi.Acceptance, err error) {
-			if err == nil && accepted.Standby != "" {
-				rs.noteJob(spec.Name)
-			}
-		})
-		return !rs.quiet
-	})
-}
-
-func jobKey(name string) string { return engine.ShardOf(name).Tag() + "/" + name }
-
-func (rs *receipts) noteJob(name string) {
-	r := &receipt{table: fleet.JobsTable, key: jobKey(name), position: engine.ShardOf(name).Position(), acked: rs.now}
-	r.home, r.epoch = rs.spanFor(r).Home, uint64(rs.spanFor(r).Epoch)
-	rs.all = append(rs.all, r)
-}
-
 // lookAtHome calls missing if the present home answers that it lacks a write.
 func (rs *receipts) lookAtHome(r *receipt, missing func(epoch uint64)) {
 	rs.send(rs.spanFor(r).Home, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: []byte(r.key)}}}, func(result kv.Result) {
@@ -143,9 +119,9 @@ func (rs *receipts) holdingsOf(machines ...*machine) holdings {
 }
 
 func (rs *receipts) stores(m *machine, c fleet.Copy, r *receipt) bool {
-	_, found, err := m.process.store.Row(c.Table, r.position, []byte(r.key))
+	row, found, err := m.process.store.Row(c.Table, r.position, []byte(r.key))
 	rs.must(err == nil, "%v cannot read its store: %v", m, err)
-	return found
+	return found && rs.shows(r, row.Value)
 }
 
 // changeDisks notes that a cell is about to go back, and have only some writes left.
@@ -171,6 +147,7 @@ func (rs *receipts) noteSalvage(page fleet.SalvagePage) {
 	for _, w := range page.Writes {
 		rs.listed[listing{string(w.Key), w.Deleted}] = true
 	}
+	rs.jobs = append(rs.jobs, page.Jobs...)
 	for _, w := range page.MaybeDeleted {
 		rs.listed[listing{string(w.Key), true}] = true
 	}
@@ -178,38 +155,41 @@ func (rs *receipts) noteSalvage(page fleet.SalvagePage) {
 
 // mustBeServedOrListed is the last check. The fleet must have settled, and every cell must have been salvaged.
 func (rs *receipts) mustBeServedOrListed() {
-	homes := map[fleet.SpanID]map[string]bool{}
+	homes := map[fleet.SpanID]map[string][]byte{}
 	for _, s := range rs.chronicle.Map.Spans {
-		homes[s.ID] = rs.servedKeys(s)
+		homes[s.ID] = rs.servedRows(s)
 	}
 	rs.wait(time.Second) // For the homes' answers.
 	for _, r := range rs.all {
-		rows := homes[rs.spanFor(r).ID]
-		served := rows[r.key]
 		if r.excused {
 			continue
 		}
-		if !served {
+		rows := homes[rs.spanFor(r).ID]
+		value, served := rows[r.key]
+		served = served && rs.shows(r, value)
+		if !served && r.job != nil {
+			rs.mustListJob(r)
+		} else if !served {
 			rs.must(rs.listed[listing{r.key, false}], "a lost write: no home has, and no salvage listed, %v", r)
 			rs.tally[lostWriteListed]++
 		}
-		if r.op.Key != nil {
-			rs.mustListLostOp(r, !served, rows[string(r.op.Key)])
+		if _, present := rows[string(r.op.Key)]; r.op.Key != nil {
+			rs.mustListLostOp(r, !served, present)
 		}
 	}
 }
 
-// servedKeys returns the keys that a span's home gives to clients. An expired row stays stored until the next sweep, so
+// servedRows returns the values that a span's home gives to clients. An expired row stays stored until the next sweep, so
 // the home is asked for each that is past its expiry.
-func (rs *receipts) servedKeys(s fleet.Span) map[string]bool {
-	keys := map[string]bool{}
+func (rs *receipts) servedRows(s fleet.Span) map[string][]byte {
+	rows := map[string][]byte{}
 	for _, c := range rs.dump(s, s.Home) {
-		keys[string(c.Key)] = true
+		rows[string(c.Key)] = c.Row.Value
 		if c.Row.Expires != 0 && c.Row.Expires <= kv.Timestamp(epoch.Add(rs.now).UnixMicro()) {
-			rs.lookAtHome(&receipt{table: s.Table, key: string(c.Key), position: c.Position}, func(uint64) { delete(keys, string(c.Key)) })
+			rs.lookAtHome(&receipt{table: s.Table, key: string(c.Key), position: c.Position}, func(uint64) { delete(rows, string(c.Key)) })
 		}
 	}
-	return keys
+	return rows
 }
 
 // mustListLostOp checks what a transaction did to its other key. While no cell has gone back, all that was dropped is

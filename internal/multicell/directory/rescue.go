@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// No salvage lists jobs, so when their home has lost changes, they move to a copy that has those. A standby takes them with
+// When a home has lost changes to jobs, they move to a copy that has those. A standby takes them with
 // no command. A retired copy takes them only at an adoption, because it lacks the jobs that were accepted after it was retired,
 // and an operator must be told. See journal/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
 

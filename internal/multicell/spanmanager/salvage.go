@@ -35,7 +35,7 @@ func (w retiredPart) newHomeMayLackEarlierEpochs() bool {
 
 // retiredPartsFrom returns, in order, those that end at or after a cursor.
 func (e *Manager) retiredPartsFrom(cursor fleet.SalvageCursor) (retiredParts []retiredPart) {
-	for _, s := range fleet.OfUsers(e.spans) {
+	for _, s := range e.spans {
 		for _, r := range s.RetiredCopies {
 			if s.Outgoing(r) {
 				continue
@@ -130,6 +130,17 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
 	lacks := w.unrecordedDeletes || answer.LacksDeletes || w.Table == cursor.Table && cursor.LacksDeletes
+	if fleet.IsSystem(w.Table) {
+		jobs, compared, err := lostJobs(t, w, answer.Writes, compares)
+		if err == nil && compares && !compared && !cursor.AllowUncertain {
+			err = w.errNoHome()
+		}
+		if err != nil {
+			return fleet.SalvagePage{}, err
+		}
+		page = fleet.SalvagePage{Jobs: jobs, Uncertain: len(jobs) > 0 && (uncertain || !compared)}
+		compares, lacks = compared, false // Only a job that has ended is ever deleted.
+	}
 	switch {
 	case len(answer.Place) > 0:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place, LacksDeletes: lacks, NoHome: !compares}

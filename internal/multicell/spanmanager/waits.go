@@ -114,7 +114,7 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 			cause, lacks = "move", "acknowledged writes"
 		}
 		if s.System() {
-			lacks = "accepted jobs, which no salvage lists"
+			lacks = "accepted jobs"
 		}
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to before a %s made it the home, and may lack %s; %s", s.Home.Cell, cause, lacks, adviseAdoption(s.Home.Cell))}, true
@@ -127,7 +127,7 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 	if i < 0 && closure.BelowMark {
 		lacks := "lacks writes that it had acknowledged"
 		if s.System() {
-			lacks = "may lack accepted jobs, which no salvage lists"
+			lacks = "may lack accepted jobs"
 		}
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and %s; %s", s.Home.Cell, lacks, adviseAdoption(s.Home.Cell))}, true

@@ -50,6 +50,11 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 		return page, unreadable(err)
 	}
 	page.Writes, page.MaybeDeleted = describeDropped(found.Writes), describeDropped(found.MaybeDeleted)
+	for _, j := range found.Jobs {
+		page.Jobs = append(page.Jobs, adminapi.DroppedJob{
+			Name: j.Spec.Name, Outcome: adminapi.JobState(j.Outcome), Submitted: time.UnixMicro(int64(j.Submitted)).UTC(), Epoch: uint64(j.Epoch), Spec: j.Spec,
+		})
+	}
 	page.Uncertain = page.Uncertain || found.Uncertain
 	if page.Partial = found.Partial; found.Next != nil {
 		page.Next, err = json.Marshal(found.Next)
@@ -130,7 +135,7 @@ func (d *Server) compareFollowers(ctx context.Context, m *fleet.Map, cellName st
 					"--allow-uncertain lists the rest now.", s.Home.Cell)
 		}
 	}
-	followed := slices.DeleteFunc(fleet.OfUsers(m.Spans), func(s fleet.Span) bool {
+	followed := slices.DeleteFunc(slices.Clone(m.Spans), func(s fleet.Span) bool {
 		return !slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == cellName })
 	})
 	if len(followed) == 0 {

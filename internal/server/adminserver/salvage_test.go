@@ -131,7 +131,7 @@ func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 		"there are dropped writes too":  {fleet.Span{Home: elsewhere, Standby: &here, RetiredCopies: retired}, false, false},
 		"the standby has been promoted": {fleet.Span{Home: here.Copy, RetiredCopies: []fleet.RetiredCopy{{Copy: elsewhere}}}, false, true},
 		"a standby is outgoing":         {fleet.Span{Home: elsewhere, RetiredCopies: []fleet.RetiredCopy{{Copy: here.Copy, Provisional: true}}}, true, false},
-		"the standby is one of jobs":    {fleet.Span{Table: fleet.JobsTable, Home: elsewhere, Standby: &here}, false, true},
+		"a standby of jobs does not":    {fleet.Span{Table: fleet.JobsTable, Home: elsewhere, Standby: &here}, false, false},
 	} {
 		m := &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{c.span}}
 		methods := actor.Methods{

@@ -86,6 +86,9 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if s.Ahead {
 		cut, floor, size = 0, kv.MaxTimestamp, comparedPage
 	}
+	if fleet.IsSystem(e.bounds.Table) { // Only a job's last record counts. Its row is compressed, and its listing is not.
+		floor, logged, size = max(floor, e.batch.Meta.Clock), deleteWindow{}, comparedPage
+	}
 	// A stray that has since begun an epoch as a follower no longer knows where its epoch as a home began.
 	if s.Whole || s.Stray && span.Incomplete {
 		cut, floor = 0, max(cut, floor)
@@ -118,7 +121,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 		err = e.salvageDeleteLog(&answer, s.Bounds, logged, place)
 	case answer.Partial:
 		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, BoundaryEntries: s.BoundaryEntries}, floor, place.Rest(), size)
-		if s.Stray && answer.Place[0] == inBacklog {
+		if s.Stray && answer.Place[0] == inBacklog && !fleet.IsSystem(e.bounds.Table) {
 			answer.Place = backlogPlace(max(cut, span.Backlog.Floor), 0) // Its rows do not show the deletes that are there.
 		}
 	default:

@@ -84,6 +84,6 @@ func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
 		fmt.Fprintf(w, "Jobs go on from the later copy in %s. Submit again any that `cellstone job list` lacks.\n", name)
 	}
 	if slices.ContainsFunc(outcome.Spans, func(s adminapi.SpanStatus) bool { return s.Table == fleet.JobsTable }) {
-		fmt.Fprintln(w, "It may lack accepted jobs, which no salvage lists. Submit again any that `cellstone job list` lacks.")
+		fmt.Fprintln(w, "It may lack accepted jobs. A salvage lists those that a kept copy has. Submit again any that `cellstone job list` lacks.")
 	}
 }

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -19,11 +23,14 @@ const salvageTimeout = 10 * time.Minute
 
 func (a *app) salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "salvage CELL", Short: "List the writes that a failover dropped from a cell", Args: cobra.ExactArgs(1),
+		Use: "salvage CELL", Short: "List the writes and jobs that a failover dropped from a cell", Args: cobra.ExactArgs(1),
 		Long: `List every write that a cell committed and the new homes lack. The cell must be
 up, and so must the homes of its standbys. It keeps those writes, and a whole
 copy of each span, until --forget. That deletes only what this run has listed,
-and only once the list is written out.`,
+and only once the list is written out.
+
+It also lists each job that the fleet lacks, or whose update, scaling or stop it
+lacks. A job's "spec" is a file for "job run".`,
 		Example: "  cellstone cell salvage east-1 --json > dropped.json\n  cellstone cell salvage east-1 --json --forget > forgotten.json",
 	}
 	forget := cmd.Flags().Bool("forget", false, "list the writes one last time, and then delete them")
@@ -87,6 +94,7 @@ func (l *salvageListing) finish(ctx context.Context,
 		}
 		l.all.Writes = append(l.all.Writes, page.Writes...)
 		l.all.MaybeDeleted = append(l.all.MaybeDeleted, page.MaybeDeleted...)
+		l.all.Jobs = append(l.all.Jobs, page.Jobs...)
 		l.all.Partial = l.all.Partial || page.Partial
 		l.all.Uncertain = l.all.Uncertain || page.Uncertain
 		l.request.Cursor = page.Next
@@ -120,6 +128,10 @@ func (l *salvageListing) dropRepeats() {
 	l.all.MaybeDeleted = slices.DeleteFunc(l.all.MaybeDeleted, func(w adminapi.DroppedWrite) bool {
 		return deleted[key{w.Table, string(w.Key), w.Epoch}]
 	})
+	slices.SortStableFunc(l.all.Jobs, func(a, b adminapi.DroppedJob) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Epoch, b.Epoch))
+	})
+	l.all.Jobs = slices.CompactFunc(l.all.Jobs, func(a, b adminapi.DroppedJob) bool { return reflect.DeepEqual(a, b) })
 }
 
 func (a *app) printSalvage(all adminapi.SalvagePage) error {
@@ -138,7 +150,11 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 			"be new, if its clocks went back with its disks or had once run ahead, or if this cell is an old home that " +
 			"was restored. So check each one.")
 	}
-	return a.printDropped(all, fields{})
+	if len(all.Jobs) > 0 {
+		a.progress("The fleet lacks " + count(len(all.Jobs), "listed job") + ", or a change to them. " +
+			"Submit the spec of each that has no outcome again, and stop each that was stopped.")
+	}
+	return a.printDropped(all, fields{"jobs": list(all.Jobs)})
 }
 
 // printDropped prints a salvage. As JSON, that is added to the fields of result.
@@ -161,6 +177,14 @@ func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
 		}
 		for _, w := range all.MaybeDeleted {
 			fmt.Fprintf(out, "%s\t%s\t(maybe deleted)\n", w.Table, unambiguous(w.Key))
+		}
+		for _, j := range all.Jobs {
+			spec, _ := json.Marshal(j.Spec) // Plain data.
+			fmt.Fprintf(out, "%s\t%s\t%s", fleet.JobsTable, j.Name, spec)
+			if j.Outcome != "" {
+				fmt.Fprintf(out, "\t(%s)", j.Outcome)
+			}
+			fmt.Fprintln(out)
 		}
 		if all.Uncertain {
 			a.progress(count(len(all.Writes)+len(all.MaybeDeleted), "write") + " may have been dropped.")

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// salvagedJobs returns the jobs that any cell's salvage lists, by name. No row of theirs may be listed as a write.
+func (sc *scene) salvagedJobs() map[string]fleet.DroppedJob {
+	jobs := map[string]fleet.DroppedJob{}
+	for _, s := range sc.cells {
+		for _, page := range newOrderLog(sc.globe, nil).salvagePages(s) {
+			for _, j := range page.Jobs {
+				jobs[j.Spec.Name] = j
+			}
+			for _, w := range slices.Concat(page.Writes, page.MaybeDeleted) {
+				sc.must(w.Table != fleet.JobsTable, "a salvage lists the row %s", w.Key)
+			}
+		}
+	}
+	return jobs
+}
+
+// The standby has gone back too, so the jobs cannot move to it. But it has more than its home.
+func TestStoryASalvageListsTheJobsThatOnlyARestoredStandbyHas(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, kept *jobcheck.Order) {
+		kept.Spec.Count = 0
+		stopped, lost, gone := sc.jobBeside(kept, "stopped"), sc.jobBeside(kept, "lost"), sc.jobBeside(kept, "gone")
+		sc.acceptJob(kept)
+		sc.acceptJob(stopped)
+		restoreHome := sc.home.prepareRestore()
+		sc.acceptJob(lost)
+		sc.owners.command(sc.home, scheduler.MethodStop, adminapi.JobRequest{Name: stopped.Spec.Name})
+		sc.wait(2 * time.Second)
+		restoreStandby := sc.standby.prepareRestore()
+		sc.acceptJob(gone)
+		restoreStandby()
+		sc.expect("the standby is found to have gone back", func() bool { return sc.jobShard(kept).Incoming != nil })
+		restoreHome()
+		sc.wait(10 * time.Second)
+		sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.home.name})
+		sc.settle()
+		sc.mustHaveJob(kept)
+		sc.must(sc.jobShard(kept).Home.Cell == sc.home.name, "the scene is not set: the jobs have moved")
+
+		jobs := sc.salvagedJobs()
+		names := slices.Sorted(maps.Keys(jobs))
+		sc.must(slices.Equal(names, []string{lost.Spec.Name, stopped.Spec.Name}), "the salvage lists the jobs %v", names)
+		sc.must(jobs[lost.Spec.Name].Outcome == "" && jobs[stopped.Spec.Name].Outcome == string(adminapi.Stopped), "it lists %+v", jobs)
+	})
+}
+
+// The old home goes on writing news of its tasks while it is cut off, and the new home then changes the job.
+func TestStoryASalvageListsNoJobAfterAPlainFailover(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		j := sc.owners.place(service)
+		sc.expect("the job was accepted", func() bool { return j.Accepted })
+		sc.isolate(sc.home)
+		sc.failOver(sc.home, anyLoss)
+		sc.scaleJob(service, 0)
+		sc.heal()
+		sc.settle()
+		jobs := sc.salvagedJobs()
+		sc.must(len(jobs) == 0, "the salvage lists %+v", jobs)
+	})
+}
