@@ -40,8 +40,8 @@ func TestHastyOperatorSeeds(t *testing.T) {
 // A hastyPart is what one feature adds to a run. Any field may be nil.
 type hastyPart struct {
 	steps   []func(*site) // They join the operator's.
-	recover func()        // Once the faults have ended and the fleet has settled, and before the last salvages.
-	check   func()        // At the very end.
+	recover func()        // Each time that the fleet has settled after the faults, before its copies are salvaged.
+	check   func()        // Once, after the first such salvage.
 }
 
 // hastyParts begin, in order, before the first step. Each has a file of its own, and may decide to sit a run out.
@@ -97,15 +97,6 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 			pick(g.dice, steps...)(pick(g.dice, g.cells...))
 			g.wait(g.around(500*ms, 12*time.Second))
 		}
-		if !o.mayGoBack() { // Amid other faults, --not-restored is nearly always refused.
-			o.mend(nil)
-			g.wait(20 * time.Second)
-			for _, s := range g.cells {
-				o.restartAlone(s)
-				o.mend(nil)
-				g.wait(10 * time.Second)
-			}
-		}
 		o.recoverFully()
 		o.mustBeServedOrListed()
 		for _, part := range o.parts {
@@ -113,7 +104,25 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 				part.check()
 			}
 		}
+		if !o.mayGoBack() {
+			o.restartEachAlone()
+		}
 	})
+}
+
+// restartEachAlone is a second round for a fleet that has recovered. Amid other faults, --not-restored is nearly always refused.
+func (o *hastyOperator) restartEachAlone() {
+	o.quiet = false
+	o.keepShopping(500 * ms)
+	o.submitJobs()
+	o.wait(5 * time.Second)
+	for _, s := range o.cells {
+		o.restartAlone(s)
+		o.mend(nil)
+		o.wait(10 * time.Second)
+	}
+	o.recoverFully()
+	o.mustBeServedOrListed()
 }
 
 // mayGoBack reports whether any disks may be put back in this run. Only while none are is a salvage exact.

@@ -31,10 +31,9 @@ func (s visitor) receipt(name string, op kv.Op) *receipt {
 
 // keepShopping sends visitors, and reads earlier writes.
 func (rs *receipts) keepShopping(mean time.Duration) {
-	count := 0
 	rs.every(mean, func() bool {
-		count++
-		s := visitor{rs, pick(rs.dice, fleet.OfUsers(rs.chronicle.Map.Spans)...).Table, fmt.Sprintf("{%d}", count)}
+		rs.visitors++
+		s := visitor{rs, pick(rs.dice, fleet.OfUsers(rs.chronicle.Map.Spans)...).Table, fmt.Sprintf("{%d}", rs.visitors)}
 		pick(rs.dice, s.fillBasket, s.fillBasket, s.fillBasket, s.fillBasket, s.holdBriefly, s.pay)()
 		if len(rs.all) > 0 {
 			rs.readInOwnEpoch(pick(rs.dice, rs.all...))

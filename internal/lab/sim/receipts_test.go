@@ -21,6 +21,7 @@ type receipts struct {
 
 	wentBack  map[*site]bool // The cells whose disks have been changed.
 	checkouts []func()       // Of baskets. Each works once.
+	visitors  int
 }
 
 // A receipt is for a key that is written once.

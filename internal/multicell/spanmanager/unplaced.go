@@ -20,7 +20,7 @@ func (e *Manager) unplacedBy(m *fleet.Map) []fleet.Span {
 	before, _ := e.fleet.Cell(e.config.Name)
 	now, _ := m.Cell(e.config.Name)
 	forgotten := now.Forgotten != before.Forgotten
-	for _, old := range fleet.OfUsers(e.spans) {
+	for _, old := range e.spans {
 		if !forgotten && (old.Incoming == nil || old.Incoming.Cell != e.config.Name) {
 			continue
 		}
