@@ -35,7 +35,10 @@ func (o *hastyOperator) submitJobs() hastyPart {
 		})
 		return !o.quiet
 	})
-	return hastyPart{steps: []func(*site){o.restoreBothEndsOfJobs}}
+	if !o.mayGoBack() {
+		return hastyPart{}
+	}
+	return hastyPart{steps: []func(*site){o.restoreBothEndsOfJobs, o.failOverToRestoredStandby}}
 }
 
 func (o *hastyOperator) updateJob(spec job.Spec) {
@@ -60,21 +63,31 @@ func (o *hastyOperator) requestJob(req jobRequest, method string, body any, acce
 		if err != nil {
 			return
 		}
-		r := &receipt{table: fleet.JobsTable, key: jobKey(req.name), position: engine.ShardOf(req.name).Position(), acked: o.now, job: &req}
+		r := &receipt{table: fleet.JobsTable, key: jobKey(req.name), position: engine.ShardOf(req.name).Position(), acked: o.now}
+		r.shows = func(value []byte) bool { return req.isIn(o.parseJob(r.key, value)) }
+		r.mustList = func() { o.mustListJob(r, req) }
 		r.home, r.epoch = o.spanFor(r).Home, uint64(o.spanFor(r).Epoch)
 		o.all = append(o.all, r)
 		accepted()
 	})
 }
 
-// restoreBothEndsOfJobs puts back a home of jobs and its standby, to times that are some seconds apart in either order.
+// standbyOfJobs returns the cell that stands by for some of a cell's jobs, or nil.
+func (o *hastyOperator) standbyOfJobs(home *site) *site {
+	for _, s := range o.chronicle.Map.Spans {
+		if s.System() && s.Home.Cell == home.name && s.Standby != nil {
+			return o.site(s.Standby.Cell)
+		}
+	}
+	return nil
+}
+
+// restoreBothEndsOfJobs puts back a home of jobs and its standby, in either order, and to times that are seconds apart.
 func (o *hastyOperator) restoreBothEndsOfJobs(home *site) {
-	spans := o.chronicle.Map.Spans
-	i := slices.IndexFunc(spans, func(s fleet.Span) bool { return s.System() && s.Home.Cell == home.name && s.Standby != nil })
-	if i < 0 || !o.mayGoBack() {
+	ends := []*site{home, o.standbyOfJobs(home)}
+	if ends[1] == nil {
 		return
 	}
-	ends := []*site{home, o.site(spans[i].Standby.Cell)}
 	if o.chance(0.3) {
 		slices.Reverse(ends)
 	}
@@ -82,26 +95,43 @@ func (o *hastyOperator) restoreBothEndsOfJobs(home *site) {
 		o.snapshot(s)
 		o.wait(o.between(2*time.Second, 10*time.Second))
 	}
+	if o.chance(0.6) {
+		slices.Reverse(ends)
+	}
 	for _, s := range ends {
-		if taken := o.snapshots[s]; len(taken) > 0 {
-			o.restoreTo(s, taken[len(taken)-1])
-			o.wait(pick(o.dice, 0, o.between(0, 5*time.Second)))
-		}
+		o.restoreLast(s)
+		o.wait(pick(o.dice, 0, o.around(100*ms, 5*time.Second)))
 	}
 }
 
-// shows reports whether the value of a receipt's key shows its write.
-func (rs *receipts) shows(r *receipt, value []byte) bool {
-	if r.job == nil {
-		return true
+// failOverToRestoredStandby leaves accepted jobs in the old home alone.
+func (o *hastyOperator) failOverToRestoredStandby(home *site) {
+	standby := o.standbyOfJobs(home)
+	if standby == nil {
+		return
 	}
-	stored, err := engine.ParseJob([]byte(r.key), value)
-	rs.must(err == nil, "a job cannot be read: %v", err)
-	return r.job.isIn(stored.Dropped(0))
+	o.snapshot(standby)
+	o.wait(o.between(5*time.Second, 15*time.Second))
+	o.cutPower(home)
+	o.restoreLast(standby)
+	o.wait(o.between(time.Second, 5*time.Second))
+	o.failOverAs(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: true})
 }
 
-func (rs *receipts) mustListJob(r *receipt) {
-	listed := slices.ContainsFunc(rs.jobs, func(j fleet.DroppedJob) bool { return j.Spec.Name == r.job.name && r.job.isIn(j) })
-	rs.must(listed, "a lost job: no home has, and no salvage listed, the request (%s) for %v", r.job.kind, r)
-	rs.tally[r.job.kind]++
+func (o *hastyOperator) restoreLast(s *site) {
+	if taken := o.snapshots[s]; len(taken) > 0 {
+		o.restoreTo(s, taken[len(taken)-1])
+	}
+}
+
+func (o *hastyOperator) parseJob(key string, value []byte) fleet.DroppedJob {
+	stored, err := engine.ParseJob([]byte(key), value)
+	o.must(err == nil, "a job cannot be read: %v", err)
+	return stored.Dropped(0)
+}
+
+func (o *hastyOperator) mustListJob(r *receipt, req jobRequest) {
+	listed := slices.ContainsFunc(o.jobs, func(j fleet.DroppedJob) bool { return j.Spec.Name == req.name && req.isIn(j) })
+	o.must(listed, "a lost job: no home has, and no salvage listed, the request (%s) for %v", req.kind, r)
+	o.tally[req.kind]++
 }

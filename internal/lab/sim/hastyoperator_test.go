@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -33,8 +34,16 @@ const (
 
 func TestHastyOperatorSeeds(t *testing.T) {
 	leaveToFullRun(t)
-	wanted := Happenings{lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit, lostDeleteUndone, ownIDRecalled, lostExpiredListed, restartAdopted, cellGivenUp, lostJobListed}
-	sweep(t, runHastyOperator, seedsToRun(quickHastySeeds), quickHastySeeds, wanted)
+	wanted := Happenings{
+		lostWriteListed, lostDeleteListed, homeAdopted, copyForgotten, spanMoved, spanPromoted, copySplit, lostDeleteUndone, ownIDRecalled,
+		lostExpiredListed, restartAdopted, cellGivenUp,
+	}
+	count := seedsToRun(quickHastySeeds)
+	if count != quickHastySeeds { // These are rarer.
+		wanted = append(wanted, lostJobListed, lostChangeListed, tableAltered, tableDropped, tableCreatedAgain, droppedWithRetired,
+			lostOrderAccepted, booksBalanced, booksRepaired)
+	}
+	sweep(t, runHastyOperator, count, quickHastySeeds, wanted)
 }
 
 // A hastyPart is what one feature adds to a run. Any field may be nil.
@@ -46,15 +55,18 @@ type hastyPart struct {
 
 // hastyParts begin, in order, before the first step. Each has a file of its own, and may decide to sit a run out.
 var hastyParts = []func(*hastyOperator) hastyPart{
+	(*hastyOperator).sellCarts,
+	(*hastyOperator).changeTables,
 	(*hastyOperator).submitJobs,
 }
 
 type hastyOperator struct {
 	*receipts
 	snapshots map[*site][]cellSnapshot
-	tables    int
+	gaveUp    bool // A cell may have been forgotten.
 	seed      uint64
 	parts     []hastyPart
+	scheduler *actor.Scheduler // For clients that are written as tasks.
 }
 
 type cellSnapshot struct {
@@ -71,18 +83,20 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
-		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, seed: seed}
-		o.keepShopping(pick(g.dice, 100*ms, 500*ms))
+		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, seed: seed, scheduler: actor.NewScheduler(nil)}
+		defer o.scheduler.Close()
+		o.limitTurnsByRate()
 		for _, begin := range hastyParts {
 			o.parts = append(o.parts, begin(o))
 		}
+		o.keepShopping(pick(g.dice, 100*ms, 500*ms))
 		for _, s := range g.cells {
 			g.wait(g.between(0, 2*time.Second))
 			o.snapshot(s)
 		}
 		steps := []func(*site){
 			o.followStatus, o.followStatus, o.adopt, o.failOver, o.failBack, o.drain, o.trySalvage, o.cutLink, o.cutPower, o.mend, o.mend,
-			o.split, o.createTable, o.restartAlone, o.giveUp, o.stopDirectory, o.drainCutStandby, o.loseCutHome, o.loseCutHome, o.surge,
+			o.split, o.restartAlone, o.giveUp, o.stopDirectory, o.drainCutStandby, o.loseCutHome, o.loseCutHome, o.surge,
 		}
 		if o.mayGoBack() {
 			steps = append(steps, o.snapshot, o.snapshot, o.restore, o.restore, o.restore, o.trust, o.restoreUnseen, o.restoreUnseen)
@@ -123,6 +137,18 @@ func (o *hastyOperator) restartEachAlone() {
 	}
 	o.recoverFully()
 	o.mustBeServedOrListed()
+}
+
+// limitTurnsByRate applies mostTurns to each two minutes. These runs can last several, under a steady load.
+func (o *hastyOperator) limitTurnsByRate() {
+	o.after(2*time.Minute, func() {
+		for _, s := range o.sites() {
+			for _, m := range s.those((*machine).up) {
+				m.process.turns = 0
+			}
+		}
+		o.limitTurnsByRate()
+	})
 }
 
 // mayGoBack reports whether any disks may be put back in this run. Only while none are is a salvage exact.
@@ -197,7 +223,7 @@ func (o *hastyOperator) failOverAs(req adminapi.FailoverRequest) {
 	o.step("fail over %+v", req)
 	held := o.census(s)
 	atHome := slices.DeleteFunc(slices.Clone(o.all), func(r *receipt) bool {
-		return r.excused || !slices.Contains(held[r], o.spanFor(r).Home)
+		return r.excused || o.isDropped(r) || !slices.Contains(held[r], o.spanFor(r).Home)
 	})
 	f, err := o.operator.awaitFailover(req)
 	o.step("failed over %s: %d spans, %v", s.name, f.Spans, err)
@@ -265,12 +291,6 @@ func (o *hastyOperator) mend(*site) {
 func (o *hastyOperator) split(s *site) {
 	o.step("split a range of %s", s.name)
 	(&fate{globe: o.globe}).splitRange(s)
-}
-
-func (o *hastyOperator) createTable(*site) {
-	o.tables++
-	o.step("create table %d", o.tables)
-	o.operator.command(directory.MethodCreateTable, adminapi.TableSpec{Name: fmt.Sprint("table", o.tables), Replicas: 3})
 }
 
 func (o *hastyOperator) trySalvage(s *site) { o.step("salvage %s: %v", s.name, o.salvage(s)) }

@@ -40,7 +40,7 @@ func (o *hastyOperator) loseCutHome(s *site) {
 // surge writes enough to overflow a short backlog in most of a cell's ranges, unless their standbys keep up.
 func (o *hastyOperator) surge(s *site) {
 	o.step("surge in %s", s.name)
-	for _, span := range fleet.OfUsers(o.chronicle.Map.Spans) {
+	for _, span := range o.spansOfKeys() {
 		for i := 0; i < 100 && span.Home.Cell == s.name; i++ {
 			cmd := kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: fmt.Append(nil, "filler", i), Value: make([]byte, shortBacklog/2)}}}
 			if p := cmd.Position(); span.First <= p && p <= span.Last {
@@ -77,7 +77,7 @@ func (o *hastyOperator) giveUp(s *site) {
 	o.excuseAllBut(s, nil)
 	_, err := ask[adminapi.Forgotten](o.directory, directory.MethodForget, adminapi.ForgetRequest{Cell: s.name, All: true})
 	o.step("forget %s: %v", s.name, err)
-	o.held[s] = held
+	o.held[s], o.gaveUp = held, true
 	if refusal, failed := errors.AsType[*adminapi.Error](err); !failed {
 		o.note(cellGivenUp, nil)
 	} else if refusal.Kind == adminapi.Refused {

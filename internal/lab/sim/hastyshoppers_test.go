@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -20,20 +23,30 @@ const (
 // A visitor writes the keys of one tag.
 type visitor struct {
 	*receipts
-	table, tag string
+	span fleet.Span // When it came. It stays with that table.
+	tag  string
 }
 
 func (s visitor) key(name string) []byte { return []byte(s.tag + name) }
 
 func (s visitor) receipt(name string, op kv.Op) *receipt {
-	return &receipt{table: s.table, key: s.tag + name, op: op}
+	return &receipt{table: s.span.Table, key: s.tag + name, op: op, span: s.span}
+}
+
+// spansOfKeys leaves out the spans of jobs and of inventories.
+func (rs *receipts) spansOfKeys() []fleet.Span {
+	return slices.DeleteFunc(fleet.OfUsers(rs.chronicle.Map.Spans), func(s fleet.Span) bool {
+		_, _, ofInventory := inventory.SplitTableName(s.Table)
+		return ofInventory
+	})
 }
 
 // keepShopping sends visitors, and reads earlier writes.
 func (rs *receipts) keepShopping(mean time.Duration) {
 	rs.every(mean, func() bool {
 		rs.visitors++
-		s := visitor{rs, pick(rs.dice, fleet.OfUsers(rs.chronicle.Map.Spans)...).Table, fmt.Sprintf("{%d}", rs.visitors)}
+		s := visitor{receipts: rs, tag: fmt.Sprintf("{%d}", rs.visitors)}
+		s.span, _ = rs.chronicle.Map.SpanAt(pick(rs.dice, rs.spansOfKeys()...).Table, keyspace.PositionOf([]byte(s.tag)))
 		pick(rs.dice, s.fillBasket, s.fillBasket, s.fillBasket, s.fillBasket, s.holdBriefly, s.pay)()
 		if len(rs.all) > 0 {
 			rs.readInOwnEpoch(pick(rs.dice, rs.all...))
@@ -97,11 +110,11 @@ func (s visitor) pay() {
 		ID:  kv.RequestID{Session: s.Uint64(), Seq: s.Uint64()},
 		Ops: []kv.Op{{Kind: kv.Put, Key: s.key("payment"), Value: []byte("paid"), If: kv.Condition{Test: kv.IfAbsent}}},
 	}
-	place := &receipt{table: s.table, position: cmd.Position()}
+	place := &receipt{table: s.span.Table, position: cmd.Position(), span: s.span}
 	var firstEpoch uint64
 	s.every(5*time.Second, func() bool {
 		span := s.spanFor(place)
-		s.send(span.Home, cmd, func(result kv.Result) {
+		s.sendFor(place, cmd, func(result kv.Result) {
 			s.must(result.Code != kv.ConditionFailed, "an own id was applied twice: %s, by %v", cmd.Ops[0].Key, span.Home)
 			switch {
 			case result.Code != kv.OK:

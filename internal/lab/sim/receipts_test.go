@@ -24,12 +24,14 @@ type receipts struct {
 	visitors  int
 }
 
-// A receipt is for a key that is written once.
+// A receipt is for a key that is written once, unless it has shows.
 type receipt struct {
 	table, key string
 	position   keyspace.Position
-	op         kv.Op       // Of the same transaction. A copy that has key must have had it.
-	job        *jobRequest // If it is for one. The job's row must then show the request.
+	op         kv.Op                   // Of the same transaction. A copy that has key must have had it.
+	shows      func(value []byte) bool // For a key that is written again: whether a value has had this write.
+	mustList   func()                  // If a salvage does not list the write by its key.
+	span       fleet.Span              // As it was then.
 	home       fleet.Copy
 	epoch      uint64
 	acked      time.Duration
@@ -41,6 +43,8 @@ type receipt struct {
 func (r *receipt) String() string {
 	return fmt.Sprintf("%q (at %04x), which %v acknowledged at %v in epoch %d", r.key, r.position>>48, r.home, r.acked, r.epoch)
 }
+
+func (r *receipt) isIn(value []byte) bool { return r.shows == nil || r.shows(value) }
 
 // holdings say which of a cell's copies have each write.
 type holdings map[*receipt][]fleet.Copy
@@ -55,11 +59,34 @@ func newReceipts(g *globe) *receipts {
 	return &receipts{orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}, wentBack: map[*site]bool{}}
 }
 
+// spanFor returns the present record of a receipt's span, or the one that it began with if its table has been dropped.
 func (rs *receipts) spanFor(r *receipt) fleet.Span {
-	spans := rs.chronicle.Map.Spans
-	return spans[slices.IndexFunc(spans, func(s fleet.Span) bool {
-		return s.Table == r.table && s.First <= r.position && r.position <= s.Last
-	})]
+	if rs.isDropped(r) {
+		return r.span
+	}
+	s, found := rs.chronicle.Map.SpanAt(r.table, r.position)
+	if !found {
+		rs.failf("table %s is gone, and was not dropped", r.table)
+	}
+	if r.span.ID == 0 {
+		r.span = s
+	}
+	return s
+}
+
+func (rs *receipts) isDropped(r *receipt) bool {
+	return r.span.ID != 0 && rs.chronicle.Map.HasDropped(r.table, r.span.Incarnation)
+}
+
+// sendFor sends a command to a receipt's home, which must refuse it if the table has been dropped.
+func (rs *receipts) sendFor(r *receipt, cmd kv.Command, then func(kv.Result)) {
+	dropped := rs.isDropped(r)
+	rs.send(rs.spanFor(r).Home, cmd, func(result kv.Result) {
+		if dropped && result.Code.Outcome() == kv.Answered {
+			rs.failf("a dropped table answers: %s", describeSpan(r.span))
+		}
+		then(result)
+	})
 }
 
 // write sends one transaction, of the receipt's operation and its key.
@@ -70,7 +97,7 @@ func (rs *receipts) write(r *receipt, acknowledged func()) {
 	r.position = keyspace.PositionOf([]byte(r.key))
 	r.home, r.waited = rs.spanFor(r).Home, rs.chance(0.3)
 	cmd := kv.Command{Ops: []kv.Op{r.op, {Kind: kv.Put, Key: []byte(r.key), Value: []byte(r.key)}}, WaitRemote: r.waited}
-	rs.send(r.home, cmd, func(result kv.Result) {
+	rs.sendFor(r, cmd, func(result kv.Result) {
 		if result.Code == kv.OK {
 			r.acked, r.epoch = rs.now, result.Epoch
 			rs.all = append(rs.all, r)
@@ -81,7 +108,7 @@ func (rs *receipts) write(r *receipt, acknowledged func()) {
 
 // lookAtHome calls missing if the present home answers that it lacks a write.
 func (rs *receipts) lookAtHome(r *receipt, missing func(epoch uint64)) {
-	rs.send(rs.spanFor(r).Home, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: []byte(r.key)}}}, func(result kv.Result) {
+	rs.sendFor(r, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: []byte(r.key)}}}, func(result kv.Result) {
 		if result.Code == kv.OK && !result.Items[0].Found {
 			missing(result.Epoch)
 		}
@@ -122,7 +149,7 @@ func (rs *receipts) holdingsOf(machines ...*machine) holdings {
 func (rs *receipts) stores(m *machine, c fleet.Copy, r *receipt) bool {
 	row, found, err := m.process.store.Row(c.Table, r.position, []byte(r.key))
 	rs.must(err == nil, "%v cannot read its store: %v", m, err)
-	return found && rs.shows(r, row.Value)
+	return found && r.isIn(row.Value)
 }
 
 // changeDisks notes that a cell is about to go back, and have only some writes left.
@@ -162,14 +189,14 @@ func (rs *receipts) mustBeServedOrListed() {
 	}
 	rs.wait(time.Second) // For the homes' answers.
 	for _, r := range rs.all {
-		if r.excused {
+		if r.excused || rs.isDropped(r) {
 			continue
 		}
 		rows := homes[rs.spanFor(r).ID]
 		value, served := rows[r.key]
-		served = served && rs.shows(r, value)
-		if !served && r.job != nil {
-			rs.mustListJob(r)
+		served = served && r.isIn(value)
+		if !served && r.mustList != nil {
+			r.mustList()
 		} else if !served {
 			rs.must(rs.listed[listing{r.key, false}], "a lost write: no home has, and no salvage listed, %v", r)
 			rs.tally[lostWriteListed]++
