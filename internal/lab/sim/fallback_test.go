@@ -104,6 +104,32 @@ func TestStoryAnAdoptedHomeThatIsCutOffStopsBeforeItsOldStandbyTakesOver(t *test
 	})
 }
 
+// The old standby waits for a successor, by which its home would show that it is spare.
+func TestStoryAnOldStandbyCanBeSalvagedOnceItsTableAllowsNoOther(t *testing.T) {
+	for name, change := range map[string]func(home *site) adminapi.TableChange{
+		"with no standby": func(*site) adminapi.TableChange { return adminapi.TableChange{NoStandby: new(true)} },
+		"in one region":   func(home *site) adminapi.TableChange { return adminapi.TableChange{Regions: &[]string{home.region}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = standby
+				alter := func(c adminapi.TableChange) {
+					c.Name = plainTable.Name
+					l.insist(directory.MethodAlterTable, c)
+				}
+				l.placeAndWait("early")
+				standby.each((*machine).cutPower)
+				l.adoptAfterRestart(home)
+				alter(change(home))
+				standby.each((*machine).start)
+				l.settle()
+				l.salvagePages(standby)
+				alter(adminapi.TableChange{NoStandby: new(false), Regions: &[]string{}})
+			})
+		})
+	}
+}
+
 func twoCellsWithJobs() fleetSettings {
 	settings := plainFleet()
 	settings.cells, settings.cell.nodes, settings.cell.batch = 2, 4, 1

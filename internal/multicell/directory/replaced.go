@@ -49,12 +49,22 @@ func (d *draft) settleReplaced(s fleet.Span) {
 	for i, r := range s.RetiredCopies {
 		switch {
 		case r.Unchecked == 0 || s.Phase != fleet.Serving || d.touched[s.ID]:
+		case r.Provisional && d.waitsInVain(s, r):
+			d.keepRetiredCopy(s, i, r.Checked(0))
 		case r.Provisional:
 			d.takeFigure(s, i)
 		default:
 			d.takeCheck(s, i)
 		}
 	}
+}
+
+// waitsInVain reports whether a replaced standby waits for a successor that its table's policy has since ruled out.
+func (d *draft) waitsInVain(s fleet.Span, r fleet.RetiredCopy) bool {
+	table := d.tableOf(s)
+	mayHold := func(c fleet.Cell) bool { return c.Name != s.Home.Cell && allowsRegion(table, c.Region) }
+	_, failedOver := s.FailoverSince(r)
+	return !failedOver && s.Standby == nil && (table.NoStandby || len(table.Regions) > 0 && !slices.ContainsFunc(d.Map.Cells, mayHold))
 }
 
 // takeFigure acts on the home's word about a Provisional retired copy.
