@@ -107,6 +107,12 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 		for _, part := range o.parts {
 			steps = append(steps, part.steps...)
 		}
+		switch first := pick(g.dice, g.cells...); { // A few seeds would otherwise miss these by chance.
+		case !o.mayGoBack():
+			o.loseCutHome(first)
+		case seed%8 == 3:
+			o.giveUp(first)
+		}
 		for range 4 + g.IntN(12) {
 			pick(g.dice, steps...)(pick(g.dice, g.cells...))
 			g.wait(g.around(500*ms, 12*time.Second))
