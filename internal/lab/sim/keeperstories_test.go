@@ -208,6 +208,7 @@ func TestStoryWaitingWritesWorkAsSoonAsAFailoverHasOpenedTheirSpan(t *testing.T)
 func TestStoryAFullKeeperConfirmsNothingUntilTheStandbyHasCaughtUp(t *testing.T) {
 	settings := plainFleet()
 	settings.logSize = 64 << 10
+	settings.makeRoomForLargeRequests() // A split would interrupt the write that waits.
 	tellOfKeepers(t, settings, func(sc *scene) {
 		keeper := *sc.span().Keeper
 		cut := sc.part(sc.home, sc.standby)
@@ -223,7 +224,8 @@ func TestStoryAFullKeeperConfirmsNothingUntilTheStandbyHasCaughtUp(t *testing.T)
 
 		sc.routes.mend(cut)
 		sc.shoppers.running = false
-		sc.expect("the write was confirmed", func() bool { return answers[kv.OK] == 1 })
+		sc.expect("the write was answered", func() bool { return len(answers) > 0 })
+		sc.must(answers[kv.OK] == 1, "the write was answered %v", answers)
 		sc.expect("the log was trimmed to its head", func() bool { sc.wait(time.Second); return sc.rowsOfLog(keeper) <= 1 })
 		sc.leaveTail(nothing)
 	})

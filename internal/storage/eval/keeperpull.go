@@ -186,5 +186,5 @@ func (g *gate) awaits(id keyspace.TableID) bool {
 
 // agreesWith reports whether the range is known to have all that its keepers have. A cold one must first be sure which they are.
 func (g *gate) agreesWith(k *Keepers) bool {
-	return !k.any() || !k.ahead() && !g.awaits(k.Current.Log) && !g.awaits(k.Old.Log) && (g.current || !g.cold)
+	return !k.possible() || !k.ahead() && !g.awaits(k.Current.Log) && !g.awaits(k.Old.Log) && (g.current || !g.cold)
 }
