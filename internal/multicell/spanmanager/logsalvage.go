@@ -65,19 +65,19 @@ func (e *Manager) salvageLog(t *actor.Task, cursor fleet.SalvageCursor) (page fl
 	if l.Table != cursor.Table || l.span.First != cursor.From { // The map has changed since the last page.
 		cursor = *l.start()
 	}
-	report, err := stream.EndLog(t, l.Copy, l.span, 0)
+	log, err := stream.EndLog(t, l.Copy, l.span, 0)
 	if err != nil {
 		return page, err
 	}
 	cut, exact := l.cut()
-	if page.Writes, cursor.Place, err = stream.ListLog(t, l.Copy, l.span, cut, cursor.Place); err != nil {
+	if page.Writes, cursor.Place, err = log.List(t, l.Copy, l.span, cut, cursor.Place); err != nil {
 		return page, err
 	}
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = l.span.Table, l.Epoch
 	}
 	page.Uncertain = !exact && len(page.Writes) > 0
-	page.Partial = exact && report.Start > cut && report.Through > cut
+	page.Partial = exact && log.Start > cut && log.Through > cut
 	if cursor.Place != nil {
 		page.Next = &cursor
 	} else if len(logs) > 1 {

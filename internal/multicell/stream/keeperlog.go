@@ -3,7 +3,6 @@ package stream
 import (
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -109,83 +108,4 @@ func (l *logRows) trim(log keyspace.TableID, spare kv.Timestamp) (deletes []kv.O
 // appendAnswer adds to a batch the deflated entries of some bounds.
 func appendAnswer(batch []byte, bounds keyspace.Bounds, deflated []byte) []byte {
 	return codec.AppendBytes(codec.AppendWord(codec.AppendWord(batch, bounds.First), bounds.Last), deflated)
-}
-
-// A logPage is some of a log's rows. They are consecutive, unless those in between have been trimmed.
-type logPage struct {
-	Rows []logRow `json:"rows"`
-	Next uint64   `json:"next"`
-	More bool     `json:"more,omitempty"`
-}
-
-type logRow struct {
-	Number uint64 `json:"number"`
-	Value  []byte `json:"value"`
-}
-
-// readLogRows reads the rows in [from, end), up to a page of them.
-func readLogRows(t *actor.Task, k fleet.Copy, from, end uint64) (page logPage, _ error) {
-	prefix := []byte(logTag(k.Table) + "row-")
-	scan := kv.Op{Kind: kv.Scan, Key: prefix, Limit: kv.MaxScanLimit}
-	if from > 0 {
-		scan.After = logRowKey(k.Table, from-1)
-	}
-	result := t.Exec(k.Cell, kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{scan}}, actor.Timeout)
-	if result.Code != kv.OK {
-		return page, fmt.Errorf("reading a keeper's log: %v", result.Code)
-	}
-	size := 0
-	for _, item := range result.Items {
-		number, err := strconv.ParseUint(string(item.Key[len(prefix):]), 16, 64)
-		if err != nil || number >= end {
-			return page, err
-		}
-		if size += len(item.Value); size > kv.MaxValueSize { // As JSON, more would not fit in a reply.
-			page.More = true
-			return page, nil
-		}
-		if page.Next = number + 1; item.Found {
-			page.Rows = append(page.Rows, logRow{number, item.Value})
-		}
-	}
-	page.More = result.More
-	return page, nil
-}
-
-// A batchReader puts a log's rows together again.
-type batchReader struct {
-	first, next uint64 // The rows of partial.
-	partial     []byte
-}
-
-// entriesPerBatch bounds the entries in a batch, however well they were compressed.
-const entriesPerBatch = 1 << 26
-
-// take returns the entries of the batch that a row ends, if it ends one. Their bounds have no table. Their numbers rise along
-// the log, and are the same at each reading.
-func (b *batchReader) take(row logRow) (shipments []shipment, _ error) {
-	switch flags := row.Value[0]; {
-	case flags&beginsBatch != 0:
-		b.first, b.partial = row.Number, nil
-	case b.partial == nil || row.Number != b.next: // Its beginning has been trimmed.
-		b.partial = nil
-		return nil, nil
-	}
-	if b.partial, b.next = append(b.partial, row.Value[1:]...), row.Number+1; row.Value[0]&endsBatch == 0 {
-		return nil, nil
-	}
-	answers := codec.NewReader(b.partial)
-	for b.partial = nil; answers.More(); {
-		bounds := keyspace.Bounds{First: keyspace.Position(answers.Word()), Last: keyspace.Position(answers.Word())}
-		entries, err := eval.Inflate(answers.Bytes())
-		if err != nil {
-			return nil, err
-		}
-		for r := codec.NewReader(entries); r.More(); {
-			s := shipment{number: b.first*entriesPerBatch + uint64(len(shipments)), bounds: bounds, effects: r.Bytes()}
-			s.at = eval.ClockOf(s.effects)
-			shipments = append(shipments, s)
-		}
-	}
-	return shipments, answers.Err()
 }

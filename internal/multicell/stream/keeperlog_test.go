@@ -24,7 +24,7 @@ func TestALogIsReadAlikeWhereverATrimHasStopped(t *testing.T) {
 	var rows []logRow
 	for i, size := range []int{1, 2 * partSize, 1, partSize} {
 		for _, put := range log.add(1, batchOf(kv.Timestamp(i+1), size), kv.Timestamp(i+1)) {
-			rows = append(rows, logRow{Number: uint64(len(rows)), Value: put.Value})
+			rows = append(rows, logRow{number: uint64(len(rows)), value: put.Value})
 		}
 	}
 	numbers := map[kv.Timestamp]uint64{}

@@ -16,7 +16,6 @@ const (
 	methodLogReport = "log-report"
 	methodLogWake   = "log-wake"
 	methodLogEnd    = "log-end"
-	methodLogRead   = "log-read"
 	methodLogFree   = "log-free"
 )
 
@@ -84,13 +83,11 @@ type logRequest struct {
 	Log    keyspace.TableID `json:"log"`
 	Bounds keyspace.Bounds  `json:"bounds,omitzero"` // Their table does not matter.
 	Fence  fleet.Revision   `json:"fence,omitempty"`
-	Row    uint64           `json:"row,omitempty"`
 }
 
 func (ks *keeperSet) addMethods(methods actor.Methods) actor.Methods {
 	methods[methodLogReport] = keeperMethod(ks, (*keeper).serveReport)
 	methods[methodLogEnd] = keeperMethod(ks, (*keeper).serveEnd)
-	methods[methodLogRead] = keeperMethod(ks, (*keeper).serveRead)
 	methods[methodLogWake] = actor.Typed(ks.wake)
 	methods[methodLogFree] = actor.Typed(ks.free)
 	return methods
@@ -125,29 +122,20 @@ func (k *keeper) serveReport(t *actor.Task, req logRequest) (fleet.LogReport, er
 }
 
 // EndLog is ReportLog for a span that a failover has promoted after some fence. The log then never changes again.
-func EndLog(t *actor.Task, k fleet.Copy, s fleet.Span, fence fleet.Revision) (fleet.LogReport, error) {
+func EndLog(t *actor.Task, k fleet.Copy, s fleet.Span, fence fleet.Revision) (EndedLog, error) {
 	req := logRequest{Log: k.Table, Bounds: s.Bounds(k), Fence: fence}
-	return actor.Call[fleet.LogReport](t, LogAddress(k), methodLogEnd, req, greatestKeepTimeout)
+	return actor.Call[EndedLog](t, LogAddress(k), methodLogEnd, req, greatestKeepTimeout)
 }
 
-func (k *keeper) serveEnd(t *actor.Task, req logRequest) (fleet.LogReport, error) {
+func (k *keeper) serveEnd(t *actor.Task, req logRequest) (EndedLog, error) {
 	k.endings = append(k.endings, ending{req.Bounds, req.Fence})
 	ended := func() bool {
 		return !slices.ContainsFunc(k.record.Value.within(req.Bounds), func(p logPart) bool { return !p.Ended })
 	}
 	if !t.Until(actor.Timeout, ended) {
-		return fleet.LogReport{}, errBusy
+		return EndedLog{}, errBusy
 	}
-	return k.report(t, req.Bounds), nil
-}
-
-func readLog(t *actor.Task, k fleet.Copy, row uint64) (logPage, error) {
-	return actor.Call[logPage](t, LogAddress(k), methodLogRead, logRequest{Log: k.Table, Row: row}, greatestKeepTimeout)
-}
-
-func (k *keeper) serveRead(t *actor.Task, req logRequest) (logPage, error) {
-	stored := k.record.Value
-	return readLogRows(t, fleet.Copy{Cell: k.set.config.Cell, Table: k.log}, max(req.Row, stored.Needed), stored.Next)
+	return EndedLog{LogReport: k.report(t, req.Bounds), First: k.record.Value.Needed, Next: k.record.Value.Next}, nil
 }
 
 // WakeKeeper tells a keeper that its home has been written to, or is cold and waits for it.

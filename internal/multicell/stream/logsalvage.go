@@ -10,25 +10,25 @@ import (
 )
 
 const (
-	// listingPage ends a page of ListLog. Each write counts listingOverhead more than its key and value, for its JSON.
+	// listingPage ends a page of List. Each write counts listingOverhead more than its key and value, for its JSON.
 	listingPage     = 256 << 10
 	listingOverhead = 256
 )
 
-// ListLog returns a page of the writes that a log has of a span, in entries after a clock. They lack their table's name and
-// epoch. The place is nil for the first page, and so is next after the last. The log must have been ended.
-func ListLog(t *actor.Task, k fleet.Copy, s fleet.Span, after kv.Timestamp, place []byte) (writes []fleet.DroppedWrite, next []byte, err error) {
-	var row, listed uint64 // The first row of a batch, and how many of its writes earlier pages had.
+// List returns a page of the writes that a log has of a span, in entries after a clock. They lack their table's name and
+// epoch. The place is nil for the first page, and so is next after the last.
+func (log EndedLog) List(t *actor.Task, k fleet.Copy, s fleet.Span, after kv.Timestamp, place []byte) (writes []fleet.DroppedWrite, next []byte, err error) {
+	row, listed := log.First, uint64(0) // The first row of a batch, and how many of its writes earlier pages had.
 	if r := codec.NewReader(place); r.More() {
 		row, listed = r.Uint(), r.Uint()
 	}
 	var batches batchReader
 	size := 0
-	for page := (logPage{Next: row, More: true}); page.More; {
-		if page, err = readLog(t, k, page.Next); err != nil {
+	for page := (logPage{next: row}); page.next < log.Next; {
+		if page, err = readLog(t, k, page.next, log.Next, actor.Timeout); err != nil {
 			return nil, nil, err
 		}
-		for _, stored := range page.Rows {
+		for _, stored := range page.rows {
 			shipments, err := batches.take(stored)
 			if err != nil {
 				return nil, nil, err
@@ -47,8 +47,8 @@ func ListLog(t *actor.Task, k fleet.Copy, s fleet.Span, after kv.Timestamp, plac
 				writes, size = append(writes, w), size+len(w.Key)+len(w.Value)+listingOverhead
 			}
 		}
-		if page.More && batches.partial == nil { // A long log with little to list must not outlast the caller's patience.
-			return writes, codec.AppendUint(codec.AppendUint(nil, page.Next), 0), nil
+		if page.next < log.Next && batches.partial == nil { // A long log with little to list must not outlast the caller's patience.
+			return writes, codec.AppendUint(codec.AppendUint(nil, page.next), 0), nil
 		}
 	}
 	return writes, nil, nil

@@ -73,12 +73,9 @@ func (ts *Tails) Add(t *actor.Task, k fleet.Keeper) error {
 		next.Streamed = max(1, ts.cut.At)
 	}
 	var batches batchReader
-	for page := (logPage{More: true}); page.More; {
-		if page, err = readLog(t, k.Copy, page.Next); err != nil {
-			return err
-		}
+	err = log.eachPage(t, k.Copy, func(rows []logRow) error {
 		var due []*parsed
-		for _, row := range page.Rows {
+		for _, row := range rows {
 			shipments, err := batches.take(row)
 			if err == nil {
 				due, err = ts.appendDue(due, shipments, &next)
@@ -87,11 +84,12 @@ func (ts *Tails) Add(t *actor.Task, k fleet.Keeper) error {
 				return errors.Join(ErrNoPrefix, err)
 			}
 		}
-		if err := ts.deliver(t, due); err != nil {
-			return err
-		}
+		return ts.deliver(t, due)
+	})
+	if err != nil {
+		return err
 	}
-	// The log may have gone back between two pages, and a sealed one does not say so.
+	// The log may have gone back while it was being read.
 	if again, err := EndLog(t, k.Copy, ts.span, ts.retired.Fence); err != nil {
 		return err
 	} else if ts.doubts(again) || again.Through != log.Through {
@@ -103,7 +101,7 @@ func (ts *Tails) Add(t *actor.Task, k fleet.Keeper) error {
 }
 
 // doubts reports whether a log may have gone back. With no fence, an operator has accepted that.
-func (ts *Tails) doubts(log fleet.LogReport) bool {
+func (ts *Tails) doubts(log EndedLog) bool {
 	return ts.retired.Fence != 0 && log.MayHaveGoneBack(ts.retired.Fence)
 }
 
