@@ -58,6 +58,7 @@ var hastyParts = []func(*hastyOperator) hastyPart{
 	(*hastyOperator).sellCarts,
 	(*hastyOperator).changeTables,
 	(*hastyOperator).submitJobs,
+	(*hastyOperator).keepLogs,
 }
 
 type hastyOperator struct {
@@ -81,6 +82,10 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	settings.cells = pick(w.dice, 2, 3)
 	settings.farDelay = pick(w.dice, 2*ms, 40*ms)
 	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
+	return playHasty(w, seed, settings)
+}
+
+func playHasty(w *world, seed uint64, settings fleetSettings) Outcome {
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
 		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, seed: seed, scheduler: actor.NewScheduler(nil)}
@@ -319,6 +324,7 @@ func (o *hastyOperator) salvage(s *site) error {
 		if slices.ContainsFunc(span.Followers(), func(f fleet.Follower) bool { return f.Cell == s.name }) {
 			followed = append(followed, span)
 		}
+		forget.RetiredCopies = append(forget.RetiredCopies, retiredLogsIn(span, s)...)
 		for _, r := range span.RetiredCopies {
 			if r.Cell != s.name {
 				continue

@@ -135,7 +135,7 @@ func (rs *receipts) census(s *site) holdings {
 }
 
 func (rs *receipts) holdingsOf(machines ...*machine) holdings {
-	held := holdings{}
+	held := rs.loggedBy(machines)
 	for _, r := range rs.all {
 		for _, c := range rs.spanFor(r).Copies() {
 			if slices.ContainsFunc(machines, func(m *machine) bool { return m.site.name == c.Cell && rs.stores(m, c, r) }) {
@@ -165,7 +165,7 @@ func (rs *receipts) excuseAllBut(changed *site, left holdings) {
 	}
 	rs.held[changed] = left
 	for _, r := range rs.all {
-		r.excused = r.excused || !slices.ContainsFunc(rs.spanFor(r).Copies(), func(c fleet.Copy) bool {
+		r.excused = r.excused || !slices.ContainsFunc(copiesAndLogs(rs.spanFor(r)), func(c fleet.Copy) bool {
 			return slices.Contains(rs.held[rs.site(c.Cell)][r], c)
 		})
 	}

@@ -44,6 +44,7 @@ var simulations = []simulation{
 	{"table-simulation", "TestTableSeeds", 2},
 	{"restore-simulation", "TestRestoreSeeds", 3},
 	{"hasty-operator-simulation", "TestHastyOperatorSeeds", 5},
+	{"hasty-keeper-simulation", "TestHastyKeeperSeeds", 3},
 	{"recovery-simulation", "TestRecoverySeeds", 4},
 	{"reunion-simulation", "TestReunionSeeds", 10},
 	{"former-voter-simulation", "TestOldFormerVoterSeeds", 10},
