@@ -25,8 +25,9 @@ and a failover reads both. This entry has the directory's part. [6311](6311-a-mo
 | A move begins a new log. | The new home gets one once it is open. | In one of the first 100 seeds the new home died first. The log could never be verified, and the failover needed an operator. |
 | A failover says whether it was whole. | The span keeps a run of whole failovers too. | A retired copy can be forgotten before a shard has looked at it. |
 
-A log that is up and does not work is dismissed even if nothing can replace it, since it would hold up a failover. Its cell is then shunned for five minutes. Without that, a cut link
-between a home and the only third cell would have an unverified log listed nearly all the time.
+A log that is up and does not work is dismissed even if nothing can replace it, since it would hold up a failover. Its cell is then shunned for a minute. Without that, a cut link
+between a home and the only third cell would have an unverified log listed nearly all the time. At first the time for which a cell had been down counted too, and it was shunned for five minutes.
+On real processes, a cell that was back after 16 s then lost its logs two seconds later, before it could verify them, and the next fault stalled writes.
 
 ## One function begins an epoch
 

@@ -27,6 +27,9 @@ type jobRequest struct {
 }
 
 func (o *hastyOperator) submitJobs() hastyPart {
+	if o.owners == nil {
+		return hastyPart{}
+	}
 	o.every(2*time.Second, func() bool {
 		spec := o.owners.plainService(cell.PoolCheckout, 0).Spec
 		submission := jobRequest{spec.Name, func(fleet.DroppedJob) bool { return true }, lostJobListed}

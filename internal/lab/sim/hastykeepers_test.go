@@ -32,7 +32,10 @@ func TestHastyKeeperSeeds(t *testing.T) {
 }
 
 func runHastyWithKeepers(seed uint64, trace io.Writer) Outcome {
-	w := newWorld(seed, trace).withJobs()
+	w := newWorld(seed, trace)
+	if seed%8 == 0 { // Jobs have no keepers, and take much of a run's time.
+		w = w.withJobs()
+	}
 	settings := plainFleet()
 	settings.keepers = true
 	settings.cells = pick(w.dice, 2, 3, 3, 3, 3, 4)

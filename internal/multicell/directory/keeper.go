@@ -24,8 +24,9 @@ type keeperNote struct {
 	WrittenOff string `json:"written_off,omitempty"` // A keeper's cell that an operator has failed over.
 }
 
-// shunInSilences is long, because no failover is whole while a log that does not work is listed.
-const shunInSilences = 20
+// shunInSilences weighs two harms. No failover is whole while a log that does not work is listed, and writes that wait need
+// the standby while there is none.
+const shunInSilences = 4
 
 // tend takes a span's keepers one step further. Only an open home can verify a new log, or say that an old one is covered.
 func (k keeperRules) tend(s fleet.Span) {
@@ -159,9 +160,10 @@ func (k keeperRules) successor(s fleet.Span) string {
 	return k.choose(s, s.Keeper.Cell)
 }
 
-// ailing reports whether a log has been silent, unverified or full for too long.
+// ailing reports whether a log has been silent for too long, or unverified or full while its cell was up.
 func (k keeperRules) ailing(log fleet.Keeper) bool {
-	return max(k.silence(log.Cell), k.now-max(k.started, k.logsWorked[log.Table])) >= k.pace.Silence
+	unwell := k.now - max(k.started, k.cells[log.Cell].upSince, k.logsWorked[log.Table])
+	return max(k.silence(log.Cell), unwell) >= k.pace.Silence
 }
 
 // forbidden reports whether a log is nowhere, or where its table allows nothing.

@@ -184,8 +184,21 @@ func TestAKeeperThatDoesNotWorkIsDismissedForAWhile(t *testing.T) {
 	k.run(time.Minute)
 	k.expectKeepers("", "")
 	k.keeper.logsFull = false
-	k.run(5 * time.Minute)
+	k.run(time.Minute)
 	k.expectKeepers(k.keeper.name, "")
+}
+
+func TestAKeeperThatRestartsHasTimeToVerifyItsLog(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	log := *k.record().Keeper
+	k.keeper.down = true
+	k.run(13 * time.Second)
+	k.keeper.down, k.keeper.logsUnverified = false, true
+	k.run(5 * time.Second)
+	k.keeper.logsUnverified = false
+	if k.run(time.Minute); k.record().Keeper == nil || *k.record().Keeper != log {
+		t.Fatalf("got %+v", k.record())
+	}
 }
 
 func TestADrainTakesTheLogsAway(t *testing.T) {

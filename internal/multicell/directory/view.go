@@ -62,6 +62,7 @@ type sighting struct {
 	strays  []fleet.Span
 	slow    bool // The cell's calls to the directory are, but a poll can still come back in time.
 
+	upSince  time.Duration // The cell has been live for all the time since.
 	directAt time.Duration // Of the last report that was not relayed.
 
 	// lastStreams are that report's, while it is recent. A relayed report has none, and on a slow link both kinds arrive.
@@ -116,6 +117,9 @@ func (s sighting) aged(now time.Duration) sighting {
 // so an older one must not undo the word that a frozen span waits for.
 func (v *view) observe(r fleet.Report) {
 	next := sight(r, v.now)
+	if next.upSince = v.now; v.live(r.Cell) {
+		next.upSince = v.cells[r.Cell].upSince
+	}
 	if last := v.cells[r.Cell]; !r.Relayed {
 		next.directAt, next.lastStreams = v.now, next.streams
 	} else {
