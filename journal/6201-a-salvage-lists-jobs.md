@@ -31,6 +31,9 @@ The random search of recoveries used to excuse all the jobs of a span that a com
 Seed 8300061 of that version then lost a job. A home was restored to before it had its copy, and the backfill of its next standby was given up. That copy had the job, and was erased, because copies of jobs were exempt from
 the proof of 6031, and from being kept when ahead. Both exemptions had the same reason, that no salvage could list them, and both are deleted.
 
+A story then showed the loss that [5720](5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md) had left. An adoption preferred an old standby for its later change, although that had been restored to the middle of its backfill,
+and the home's copy was erased. That copy is now kept for a salvage. A move to a working standby keeps nothing, since that has been audited, and no operator is there to salvage.
+
 ## Cost
 
 A salvage now needs the home of jobs to answer, if the copy has a job's row beyond its cut-off, or the cell stands by for jobs. `--allow-uncertain` lists such jobs uncompared.
@@ -39,4 +42,4 @@ A salvage now needs the home of jobs to answer, if the copy has a job's row beyo
 
 - A lost stop is not listed once the kept copy has swept the job, which is up to a day after it ended.
 - A job is listed falsely if its row had news just before a failover, and the new home has since swept it, or has updated it after 13 hours.
-- A span that moves to the copy that has its jobs frees its old home on the two copies' last changes, and a replaced standby of jobs is freed on its successor's backfill. Neither is compared row by row.
+- A span of jobs that moves to its standby frees its old home on the two copies' last changes, and a replaced standby of jobs is freed on its successor's backfill. Neither is compared row by row.

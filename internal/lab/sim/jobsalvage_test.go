@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -55,6 +56,39 @@ func TestStoryASalvageListsTheJobsThatOnlyARestoredStandbyHas(t *testing.T) {
 		names := slices.Sorted(maps.Keys(jobs))
 		sc.must(slices.Equal(names, []string{lost.Spec.Name, stopped.Spec.Name}), "the salvage lists the jobs %v", names)
 		sc.must(jobs[lost.Spec.Name].Outcome == "" && jobs[stopped.Spec.Name].Outcome == string(adminapi.Stopped), "it lists %+v", jobs)
+	})
+}
+
+// The old standby is restored to the middle of its backfill. It has a later change than the home, and lacks an earlier job.
+func TestStoryAJobIsKeptOrListedThoughAnAdoptionPrefersAnUnfinishedCopy(t *testing.T) {
+	tellOfFleetJobsWith(t, twoCellsWithJobs(), func(sc *scene, early *jobcheck.Order) {
+		early.Spec.Count = 0
+		breakStream := sc.standby.prepareRestore()
+		sc.acceptJob(early)
+		sc.routes.detained = func(p *rangeCall) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+		breakStream()
+		sc.expect("a backfill has begun", func() bool { return sc.jobShard(early).Incoming != nil })
+		sc.wait(2 * time.Second)
+		restoreHome := sc.home.prepareRestore()
+		sc.owners.command(sc.home, scheduler.MethodSubmit, adminapi.SubmitRequest{Spec: sc.jobBeside(early, "late").Spec})
+		sc.wait(3 * time.Second)
+		restoreStandby := sc.standby.prepareRestore()
+		sc.routes.detained = nil
+		sc.settle()
+
+		sc.standby.each((*machine).cutPower)
+		sc.mustFailOverAtAnyCost(sc.standby)
+		sc.expect("the standby is dismissed", func() bool { return sc.jobShard(early).Standby == nil })
+		sc.wait(markTime)
+		restoreHome()
+		restoreStandby()
+		sc.wait(10 * time.Second)
+		reply, err := ask[adminapi.Adopted](sc.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.home.name})
+		sc.must(err == nil && len(reply.JobsMovedTo) > 0, "the scene is not set: the adoption gave %+v, %v", reply, err)
+		sc.settle()
+		if _, listed := sc.salvagedJobs()[early.Spec.Name]; !listed {
+			sc.mustHaveJob(early)
+		}
 	})
 }
 

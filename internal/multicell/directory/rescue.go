@@ -33,7 +33,7 @@ func (d *draft) standbyIsIntact(s fleet.Span) bool {
 }
 
 // laterCopy returns the retired copy with the latest confirmed change to a span's jobs, if that is later than any in the home.
-// The home has then gone back to before the two parted, so the copy has every accepted job that the home has.
+// The home has then gone back to before the two parted, so the copy has every accepted job that the home has, unless it has gone back too.
 func (d *draft) laterCopy(s fleet.Span) (later fleet.Copy, found bool) {
 	latest, reported := d.account(s, s.Home.Cell).LastWrites[s.Home.Table]
 	latest = max(latest, 1) // A range that has never been written has that much.
@@ -102,6 +102,9 @@ func (d *draft) finishRescue(s fleet.Span) {
 		d.resume(s, "move called off, because its standby has gone further back")
 	case ready:
 		ordered := d.Notes[s.ID].Rescue
+		if s.Standby == nil { // Nothing has checked a retired copy, which may have gone back to the middle of its backfill.
+			s.RetiredCopies = append(slices.Clone(s.RetiredCopies), s.Uncompared(s.Home, s.Epoch))
+		}
 		s = d.beginEpoch(s, byRescue, home)
 		d.amend(s, func(n *note) { n.Rescue = ordered })
 		s.RetiredCopies = slices.DeleteFunc(withoutFallback(s).RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == home })
