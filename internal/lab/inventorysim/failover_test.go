@@ -56,6 +56,10 @@ type feedDriver struct {
 	refuses bool
 }
 
+func (d feedDriver) Each(n int, f func(inventory.Driver, int)) {
+	d.driver.Each(n, func(branch inventory.Driver, i int) { f(feedDriver{branch.(driver), d.changes, d.refuses}, i) })
+}
+
 func (d feedDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
 	if d.refuses && cmd.WaitRemote {
 		return kv.Result{Code: kv.Lagging}
@@ -71,7 +75,7 @@ func (d feedDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
 	return result
 }
 
-func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
+func TestAReplayGivesTheFeedEachDroppedChangeOnce(t *testing.T) {
 	tell(t, twoCells, func(st story) {
 		st.stock("mug", 4000)
 		shard, want := st.shard(east), map[inventory.CartID][]inventory.State{}
@@ -84,15 +88,15 @@ func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
 				st.requireCode(inventory.Unknown, errorIn(st.inv.Place(st.driver(), c.id, nil, c.order, true)))
 			}
 			if i == 0 {
-				c.cancelSent, want[c.id] = true, []inventory.State{inventory.Canceled}
+				c.cancelSent, want[c.id] = true, []inventory.State{inventory.Placed, inventory.Canceled}
 				st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), c.id, false)))
 			}
 		}
 		shard.failOver(st.now)
 		got := map[inventory.CartID][]inventory.State{}
 		reopen := func(d inventory.Driver, refuses bool) error {
-			return st.inv.Reopen(feedDriver{d.(driver), got, refuses}, east, uint64(shard.role.LossEpoch), shard.wholeSince, func(inventory.Driver, uint64) ([]inventory.DroppedWrite, error) {
-				return shard.firstRetiredSince(0).dropped, nil
+			return st.inv.Reopen(feedDriver{d.(driver), got, refuses}, east, uint64(shard.role.LossEpoch), shard.wholeSince, func(_ inventory.Driver, _ uint64, place []byte) (inventory.DroppedPage, error) {
+				return shard.firstRetiredSince(0).page(place, 333), nil
 			})
 		}
 		// Two callers race, and neither can finish until there is a new standby.
@@ -108,4 +112,42 @@ func TestAReplayGivesTheFeedEachDroppedCartOnce(t *testing.T) {
 			st.require(fmt.Sprint(got[id]) == fmt.Sprint(want[id]), "the feed has %v for cart %v, and not %v", got[id], id, want[id])
 		}
 	})
+}
+
+func TestAReplayResumesWhereItsOldCellDiedOrIsGivenUpThere(t *testing.T) {
+	for _, givesUp := range []bool{false, true} {
+		tell(t, twoCells, func(st story) {
+			st.stock("mug", 4000)
+			st.task.Sleep(time.Second)
+			shard := st.shard(east)
+			st.stalled[shard] = st.now + time.Hour
+			for range 30 {
+				st.requireCode("", st.buy(east, mugs(1)))
+			}
+			shard.failOver(st.now)
+			shard.addStandby()
+			clear(st.stalled)
+			var asked []string
+			reopen := func(pages int) error {
+				return st.inv.Reopen(st.driver(), east, uint64(shard.role.LossEpoch), shard.wholeSince, func(_ inventory.Driver, _ uint64, place []byte) (inventory.DroppedPage, error) {
+					if pages--; pages < 0 {
+						return inventory.DroppedPage{}, errCellAway
+					}
+					asked = append(asked, string(place))
+					return shard.firstRetiredSince(0).page(place, 20), nil // Ten carts.
+				})
+			}
+			st.require(reopen(2) == errCellAway, "the shard reopened with two pages of three")
+			want := int64(30)
+			if givesUp {
+				st.checker.accepted[east], want = shard.role.LossEpoch, 20
+				st.requireCode("", st.inv.AcceptLoss(st.driver(), east, uint64(shard.role.LossEpoch)))
+			} else {
+				st.require(reopen(1) == nil, "the shard did not reopen with its last page")
+				st.require(fmt.Sprint(asked) == "[ 20 40]", "it asked for the pages %q", asked)
+			}
+			stock, err := st.inv.Stock(st.driver(), "mug")
+			st.require(err == nil && stock.Available == 4000-want, "the count gave %+v, %v", stock, err)
+		})
+	}
 }

@@ -21,7 +21,7 @@ func TestSeeds(t *testing.T) {
 	playSeeds(t, mistake{}, []string{
 		"place ok", "place duplicate", "place duplicate from the archive", "place sold_out", "place unavailable", "place unknown",
 		"place shard_closed", "place cart_ended", "hold ok", "cancel ok", "cancel of a sealed order", "exact count", "removal ok",
-		"removal sold_out", "replayed", "loss accepted", "order given up", "process died",
+		"removal sold_out", "replayed", "replayed a later page", "loss accepted", "order given up", "process died",
 	})
 }
 
@@ -94,7 +94,7 @@ func playSeedWith(seed uint64, m mistake, seen tally, logf func(string, ...any),
 	defer w.scheduler.Close()
 	w.layout = inventory.Layout{Cells: []string{"east", "west"}, ShardsPerCell: pick(w, 1, 1, 2), Keep: pick(w, 500*ms, 3*time.Second)}
 	w.checker.items = []string{"cap", "mug"}[:pick(w, 1, 2, 2)]
-	w.mistake, w.logf = m, logf
+	w.mistake, w.logf, w.pageSize = m, logf, []int{2, 5, 1000}[seed%3]
 	s := &sale{world: w, seen: seen, acceptLoss: w.chance(0.4)}
 	w.run(func(t *actor.Task) {
 		for _, item := range w.checker.items {
@@ -346,18 +346,22 @@ func (s *sale) reopen(inv *inventory.Inventory, d driver, shard inventory.Shard,
 		return
 	}
 	askedOldCell := false
-	err := inv.Reopen(d, shard, uint64(lossEpoch), target.wholeSince, func(d inventory.Driver, settled uint64) ([]inventory.DroppedWrite, error) {
+	err := inv.Reopen(d, shard, uint64(lossEpoch), target.wholeSince, func(d inventory.Driver, settled uint64, place []byte) (page inventory.DroppedPage, _ error) {
 		askedOldCell = true
 		d.Wait(nil, s.upTo(100*ms))
 		old := target.firstRetiredSince(settled)
 		switch {
 		case s.now < old.backAt && s.mistake.trustsSilence:
-			return nil, nil
+			return page, nil
 		case s.now < old.backAt:
-			return nil, errCellAway
+			return page, errCellAway
 		}
-		s.seen["replayed"] += len(old.dropped)
-		return old.dropped, nil
+		page = old.page(place, s.pageSize)
+		s.seen["replayed"] += len(page.Writes)
+		if len(place) > 0 {
+			s.seen["replayed a later page"]++
+		}
+		return page, nil
 	})
 	if !errors.Is(err, errCellAway) {
 		if err == nil && !askedOldCell {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -59,8 +60,18 @@ type retiredCopy struct {
 	lossEpoch fleet.Epoch // That the failover began.
 	rows      rows
 	dropped   []inventory.DroppedWrite
+	entryEnds []int         // In dropped.
 	backAt    time.Duration // Its cell is away until then.
 	unproved  bool          // The failover was not whole.
+}
+
+// page returns some of the dropped writes, as an inventory.Salvage does.
+func (r *retiredCopy) page(place []byte, size int) inventory.DroppedPage {
+	from, _ := strconv.Atoi(string(place))
+	if to := from + size; to < len(r.dropped) {
+		return inventory.DroppedPage{Writes: r.dropped[from:to], Next: []byte(strconv.Itoa(to)), Torn: !slices.Contains(r.entryEnds, to)}
+	}
+	return inventory.DroppedPage{Writes: r.dropped[min(from, len(r.dropped)):]}
 }
 
 // A span is one shard, one item's home, or the archive.
@@ -182,6 +193,7 @@ func (s *span) failOver(oldCellBackAt time.Duration) {
 		for _, c := range e.changes {
 			old.dropped = append(old.dropped, inventory.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted, Expires: c.Row.Expires})
 		}
+		old.entryEnds = append(old.entryEnds, len(old.dropped))
 	}
 	s.retired = append(s.retired, old)
 	s.primary = s.standby

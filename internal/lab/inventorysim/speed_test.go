@@ -175,3 +175,24 @@ func TestARememberedHoldDecidesNoAnswer(t *testing.T) {
 		st.require(err == nil && answer.Duplicate, "a hold that was placed became %+v: %v", answer, err)
 	})
 }
+
+func TestExpiringHoldsTakesFarFewerCommandsThanTakingThem(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		const holds = 1500
+		st.stock("mug", 100_000)
+		st.checker.items = nil // To check every cart after each write would take too long.
+		st.driver().Each(holds, func(d inventory.Driver, i int) {
+			id := inventory.CartID{Cell: "east", Born: st.wall(), Random: uint64(i)}
+			if _, err := st.inv.Hold(d, id, mugs(2), time.Second); err != nil {
+				st.failf("a hold failed: %v", err)
+			}
+		})
+		st.task.Sleep(5 * time.Second)
+		sent, began := st.sent[inventory.Carts], st.now
+		st.requireCode("", st.inv.ExpireHolds(st.driver(), east))
+		sent, took := st.sent[inventory.Carts]-sent, st.now-began
+		stock, err := st.inv.Stock(st.driver(), "mug")
+		st.require(err == nil && stock.Available == 100_000, "the count gave %+v, %v", stock, err)
+		st.require(sent < holds/10 && took < 400*ms, "it took %d commands and %v", sent, took)
+	})
+}

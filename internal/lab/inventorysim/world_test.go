@@ -37,6 +37,8 @@ type world struct {
 	stalled   map[*span]time.Duration // Until then, its standby gets nothing.
 	silent    map[*span]time.Duration // Until then, it gets no request.
 
+	pageSize int // Of a salvage, in writes.
+
 	mistake mistake
 	checker *checker
 	sent    map[inventory.Table]int
@@ -53,7 +55,7 @@ type event struct {
 func newWorld(seed uint64, layout inventory.Layout) *world {
 	w := &world{
 		dice: rand.New(rand.NewPCG(seed, 0)), scheduler: actor.NewScheduler(nil), layout: layout, byName: map[string]*span{},
-		stalled: map[*span]time.Duration{}, silent: map[*span]time.Duration{}, sent: map[inventory.Table]int{},
+		stalled: map[*span]time.Duration{}, silent: map[*span]time.Duration{}, sent: map[inventory.Table]int{}, pageSize: 1000,
 	}
 	w.checker = newChecker(w)
 	return w

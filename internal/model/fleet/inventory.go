@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -131,6 +132,9 @@ type ShardSalvageRequest struct {
 type ShardSalvagePage struct {
 	Writes []DroppedWrite `json:"writes"`
 	Next   []byte         `json:"next,omitempty"`
+
+	Torn bool          `json:"torn,omitempty"`    // It ends within an entry.
+	Left time.Duration `json:"left_ns,omitempty"` // For how long the old home went on writing after these.
 }
 
 // SpanAt finds the span that holds a position of a table.

@@ -21,7 +21,7 @@ const (
 
 	Unavailable Code = "unavailable"  // Units or rows are out of reach, or the deadline has passed.
 	ShardClosed Code = "shard_closed" // The shard was failed over, and has not been reopened.
-	Replaying   Code = "replaying"    // AcceptLoss came after Reopen had begun to write.
+	Replaying   Code = "replaying"    // AcceptLoss came while a replay was half done.
 
 	BadRequest      Code = "bad_request"
 	UnknownItem     Code = "unknown_item"

@@ -2,42 +2,124 @@ package inventory
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// expiryPage is how many holds are expired in parallel.
-const expiryPage = 128
+const (
+	// Most passes find few holds that are due, so the first page is small.
+	firstExpiryPage = 64
+
+	// expiryRead is how many carts one command reads. All could have become the largest orders since the scan.
+	expiryRead = kv.MaxCommandSize/MaxOrderSize - 4
+)
+
+// A dueHold is one that is past its time.
+type dueHold struct {
+	id CartID
+	storedCart
+}
 
 // ExpireHolds frees the units of a shard's holds that are past their time, until none is left or the deadline passes.
 // Call it about once a second. Any number of callers may do so at once.
+//
+// It expires many holds in each transaction, and scans the next page meanwhile. So it keeps up with any rate at which the
+// shard can take them. See journal/6321-carts-at-the-peak.md.
 func (inv *Inventory) ExpireHolds(d Driver, shard Shard) error {
 	c := inv.begin(d)
-	now := c.Wall()
-	firstNotDue := shard.dueKey(CartID{}, now+1)
-	expire := change{apply: func(old Record) (Record, error) {
-		if old.State != Held || old.Expires > now {
-			return old, nil // It has been placed, canceled or renewed since the scan.
-		}
-		return Record{State: Expired, Lines: old.Lines, Expires: old.Expires}, nil
-	}}
-	for after := []byte(nil); ; {
-		page, next, err := c.scan(Carts, shard.key(rowDue), after, expiryPage)
-		if err != nil {
-			return err
-		}
-		found := len(page.Items)
-		due := slices.DeleteFunc(page.Items, func(row kv.Item) bool { return bytes.Compare(row.Key, firstNotDue) >= 0 })
-		err = c.each(len(due), func(c call, i int) error {
-			id, err := shard.cartAt(due[i].Key)
-			if err == nil {
-				_, err = c.update(id, expire)
+	due, next, err := c.scanDue(shard, nil, firstExpiryPage)
+	for err == nil && (len(due) > 0 || next != nil) {
+		groups, after := slices.Collect(slices.Chunk(due, expiryRead)), next
+		due, next = nil, nil
+		err = c.each(len(groups)+1, func(c call, i int) (err error) {
+			if i < len(groups) {
+				return c.expire(shard, groups[i])
+			} else if after != nil {
+				due, next, err = c.scanDue(shard, after, kv.MaxScanLimit)
 			}
 			return err
 		})
-		if after = next; err != nil || next == nil || len(due) < found {
-			return err
-		}
 	}
+	return err
+}
+
+// scanDue returns a page of the carts whose holds are due. Unless it is the last, next is the key to go on from.
+func (c call) scanDue(shard Shard, after []byte, limit int) (due []CartID, next []byte, _ error) {
+	firstNotDue := shard.dueKey(CartID{}, c.Wall()+1)
+	page, next, err := c.scan(Carts, shard.key(rowDue), after, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, row := range page.Items {
+		if bytes.Compare(row.Key, firstNotDue) >= 0 {
+			return due, nil, nil
+		}
+		id, err := shard.cartAt(row.Key)
+		if err != nil {
+			return nil, nil, err
+		}
+		due = append(due, id)
+	}
+	return due, next, nil
+}
+
+// expire reads some carts, and expires those that have not been placed, canceled or renewed since the scan.
+func (c call) expire(shard Shard, ids []CartID) error {
+	ops := shard.whileOpen()
+	for _, id := range ids {
+		ops = append(ops, get(shard.cartKey(id)))
+	}
+	result, err := c.execInShard(shard, kv.Command{Ops: ops})
+	if err != nil {
+		return err
+	}
+	var groups [][]dueHold
+	room := 0
+	for i, id := range ids {
+		cart, err := decodeCart(result.Items[1+i])
+		if err != nil {
+			return err
+		} else if cart.State != Held || cart.Expires > c.Wall() {
+			continue
+		}
+		needs := 2 + len(cart.Lines)
+		if needs > room {
+			groups, room = append(groups, nil), kv.MaxOps-1
+		}
+		groups[len(groups)-1], room = append(groups[len(groups)-1], dueHold{id, cart}), room-needs
+	}
+	return c.each(len(groups), func(c call, i int) error { return c.writeExpiries(shard, groups[i]) })
+}
+
+// writeExpiries expires holds in one transaction. It leaves out any that has changed since it was read.
+func (c call) writeExpiries(shard Shard, holds []dueHold) error {
+	for len(holds) > 0 {
+		ops, freed := shard.whileOpen(), map[string]int64{}
+		for _, h := range holds {
+			expired := Record{State: Expired, Lines: h.Lines, Expires: h.Expires}
+			ops = append(ops,
+				kv.Op{Kind: kv.Put, Key: shard.cartKey(h.id), If: unchanged(h.row), Value: expired.encode()},
+				kv.Op{Kind: kv.Delete, Key: shard.dueKey(h.id, h.Expires)})
+			for _, line := range h.Lines {
+				freed[line.Item] += line.Quantity
+			}
+		}
+		for _, item := range slices.Sorted(maps.Keys(freed)) {
+			ops = append(ops, add(shard.itemKey(item, rowFree), freed[item]))
+		}
+		result, err := c.execInShard(shard, kv.Command{Ops: ops})
+		if err != nil {
+			return err
+		} else if result.Code == kv.OK {
+			for item := range freed {
+				c.inventory.shortages.forget(item)
+			}
+			return nil
+		}
+		changed := (result.FailedOp - 1) / 2
+		holds = slices.Delete(holds, changed, changed+1)
+	}
+	return nil
 }

@@ -44,7 +44,7 @@ type update struct {
 	answer  Cart
 }
 
-// update is the only code that writes a cart, apart from archiving and replay.
+// update is the only code that writes a cart, apart from expiry, archiving and replay.
 func (c call) update(id CartID, ch change) (Cart, error) {
 	shard, err := c.layout.ShardOf(id)
 	if err != nil {

@@ -113,7 +113,9 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 	case len(awaited) > 0 && !gate.Replaying:
 		status.State = adminapi.ShardUnconfirmed
 	case gate.Replaying:
-		status.State = adminapi.ShardReplaying
+		if status.State, status.Replayed = adminapi.ShardReplaying, gate.Replayed; s.holdsUp == nil {
+			status.Reason = fmt.Sprintf("it has replayed %d writes, and those of the old cell's last %v are left", gate.Replayed, s.replayLeft.Round(time.Second))
+		}
 	default:
 		status.State = adminapi.ShardClosed
 	}
@@ -132,7 +134,7 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 func (s *keptShard) acceptLoss(t *actor.Task, req Request) (adminapi.ShardStatus, error) {
 	status, placed, err := s.examine(t, req)
 	unconfirmed := status.State == adminapi.ShardUnconfirmed
-	if err != nil || status.State != adminapi.ShardClosed && !unconfirmed {
+	if err != nil || status.State != adminapi.ShardClosed && status.State != adminapi.ShardReplaying && !unconfirmed {
 		return status, err
 	}
 	replay := s.driver(t, lastReplayTimeout)

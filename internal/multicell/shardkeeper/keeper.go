@@ -57,6 +57,8 @@ type keptShard struct {
 
 	openIn  fleet.Epoch // The latest loss epoch in which it was found open.
 	holdsUp error       // Why the last attempt to reopen it failed.
+
+	replayLeft time.Duration // See fleet.ShardSalvagePage.Left.
 }
 
 // New returns a Keeper, which does nothing until it is Run.

@@ -11,8 +11,13 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// replayTimeout is long, because an attempt that runs out of time starts again from the first dropped write.
-const replayTimeout = time.Hour
+const (
+	// replayTimeout ends an attempt to reopen a shard. The next one resumes it, with a fresh map.
+	replayTimeout = time.Minute
+
+	// pageTimeout allows for a page of megabytes on a narrow link.
+	pageTimeout = 30 * time.Second
+)
 
 // errNeedsRepair is the obstacle of a shard that may lack more than its last writes. A transfer may have relied on what
 // it lost, so to open it could sell a unit twice.
@@ -37,12 +42,19 @@ func (s *keptShard) keepOpen(t *actor.Task) {
 func (s *keptShard) reopen(d TaskDriver, placed fleet.PlacedShard) error {
 	replayed := -1
 	wholeSince := func(settled uint64) bool { return placed.Span.WholeSince(max(fleet.Epoch(settled), placed.Inherited)) }
-	err := s.protocol.Reopen(d, s.Shard, uint64(placed.Span.LossEpoch), wholeSince, func(_ inventory.Driver, settled uint64) ([]inventory.DroppedWrite, error) {
-		dropped, err := salvage(d.Task, placed, fleet.Epoch(settled))
-		replayed = len(dropped)
-		return dropped, err
-	})
-	if err != nil {
+	fetch := func(d inventory.Driver, settled uint64, place []byte) (dropped inventory.DroppedPage, _ error) {
+		page, err := salvage(d.(TaskDriver), placed, fleet.Epoch(settled), place)
+		if err != nil {
+			return dropped, err
+		}
+		replayed, s.holdsUp, s.replayLeft = max(0, replayed)+len(page.Writes), nil, page.Left
+		for _, w := range page.Writes {
+			dropped.Writes = append(dropped.Writes, inventory.DroppedWrite{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Expires: w.Expires})
+		}
+		dropped.Next, dropped.Torn = page.Next, page.Torn
+		return dropped, nil
+	}
+	if err := s.protocol.Reopen(d, s.Shard, uint64(placed.Span.LossEpoch), wholeSince, fetch); err != nil {
 		return err
 	}
 	if s.openIn = placed.Span.LossEpoch; replayed >= 0 {
@@ -51,33 +63,31 @@ func (s *keptShard) reopen(d TaskDriver, placed fleet.PlacedShard) error {
 	return nil
 }
 
-// salvage is an inventory.Salvage. It asks the old home for the writes that it alone has.
-func salvage(t *actor.Task, placed fleet.PlacedShard, settled fleet.Epoch) (dropped []inventory.DroppedWrite, _ error) {
+// salvage asks the old home for a page of the writes that it alone has.
+func salvage(d TaskDriver, placed fleet.PlacedShard, settled fleet.Epoch, place []byte) (page fleet.ShardSalvagePage, _ error) {
 	old, replayable := placed.DroppedSince(settled)
-	if !replayable {
-		return nil, errNeedsRepair
-	} else if old == nil {
-		return nil, nil
-	} else if !old.CutKnown { // The failover may turn out to be whole, and a replay must be finished once it has begun.
-		return nil, fmt.Errorf("%w, but its new home has yet to report what it took over", errSalvageNotReady)
+	switch {
+	case !replayable:
+		return page, errNeedsRepair
+	case old == nil:
+		return page, nil
+	case !old.CutKnown: // The failover may turn out to be whole, and to need no replay.
+		return page, fmt.Errorf("%w, but its new home has yet to report what it took over", errSalvageNotReady)
 	}
-	req := fleet.ShardSalvageRequest{Copy: old.Table, Failover: old.Failover, Position: placed.Position()}
-	for {
-		page, err := actor.Call[fleet.ShardSalvagePage](t, actor.CellLeader(old.Cell), fleet.MethodSalvageShard, req, 2*actor.Timeout)
-		switch failure, failed := errors.AsType[*adminapi.Error](err); {
-		case !failed:
-		case failure.Code == "unreachable":
-			return nil, fmt.Errorf("it reopens by itself once %s is back, and has given it the carts that the failover dropped", old.Cell)
-		case failure.Code == fleet.CodePartialSalvage:
-			return nil, errors.New(failure.Message)
-		default:
-			return nil, fmt.Errorf("%w, but %s", errSalvageNotReady, failure.Message)
-		}
-		for _, w := range page.Writes {
-			dropped = append(dropped, inventory.DroppedWrite{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Expires: w.Expires})
-		}
-		if req.Place = page.Next; len(page.Next) == 0 {
-			return dropped, nil
-		}
+	timeout := pageTimeout
+	if len(place) == 0 {
+		timeout = 2 * actor.Timeout // The old cell is probably dead. The first page is small.
+	}
+	req := fleet.ShardSalvageRequest{Copy: old.Table, Failover: old.Failover, Position: placed.Position(), Place: place}
+	page, err := actor.Call[fleet.ShardSalvagePage](d.Task, actor.CellLeader(old.Cell), fleet.MethodSalvageShard, req, min(timeout, max(d.Remaining(), 2*actor.Timeout)))
+	switch failure, failed := errors.AsType[*adminapi.Error](err); {
+	case !failed:
+		return page, nil
+	case failure.Code == actor.CodeUnreachable:
+		return page, fmt.Errorf("it reopens by itself once %s is back, and has given it the carts that the failover dropped", old.Cell)
+	case failure.Code == fleet.CodePartialSalvage:
+		return page, errors.New(failure.Message)
+	default:
+		return page, fmt.Errorf("%w, but %s", errSalvageNotReady, failure.Message)
 	}
 }

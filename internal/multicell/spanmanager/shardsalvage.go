@@ -8,6 +8,9 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
+// shardPageSize is that of every page but the first. Each costs a round trip between regions, and must fit in a frame as JSON.
+const shardPageSize = 3 << 20
+
 // salvageShard serves fleet.MethodSalvageShard. Its list is replayed with nobody to check it, so it refuses unless the
 // backlog has exactly the writes that were dropped. Rows that stand in for lost entries would show no deletes.
 func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (page fleet.ShardSalvagePage, _ error) {
@@ -23,7 +26,11 @@ func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (pa
 	}
 	w := parts[i]
 	w.bounds.First, w.bounds.Last = req.Position, req.Position
-	answer, uncertain, err := e.readRetired(t, w, req.Place)
+	size := 0
+	if len(req.Place) > 0 {
+		size = shardPageSize
+	}
+	answer, uncertain, err := e.readRetired(t, w, req.Place, size)
 	if err != nil {
 		return page, err
 	}
@@ -31,5 +38,9 @@ func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (pa
 		return page, adminapi.Errorf(adminapi.Refused, fleet.CodePartialSalvage,
 			"%s cannot list exactly what was dropped, because its backlog overflowed or it went back to older data", e.config.Name)
 	}
-	return fleet.ShardSalvagePage{Writes: answer.Writes, Next: answer.Place}, nil
+	page = fleet.ShardSalvagePage{Writes: answer.Writes, Next: answer.Place, Torn: answer.Torn}
+	if n := len(page.Writes); n > 0 {
+		page.Left = answer.Last.Sub(page.Writes[n-1].Version)
+	}
+	return page, nil
 }

@@ -24,7 +24,7 @@ func (r ReopenRequest) onlyAsks() bool { return !r.AcceptLoss }
 // A ShardState says whether an inventory's shard takes carts.
 type ShardState string
 
-// A loss can be accepted only for a shard that is ShardClosed or ShardUnconfirmed.
+// A loss can be accepted only for a shard that is ShardClosed or ShardUnconfirmed, or ShardReplaying between two pages.
 const (
 	ShardOpen        ShardState = "open"
 	ShardClosed      ShardState = "closed"       // It waits for the writes that a failover dropped.
@@ -43,6 +43,7 @@ type ShardStatus struct {
 	State     ShardState `json:"state"`
 	Reason    string     `json:"reason,omitempty"`     // Why it is not open.
 	DroppedIn string     `json:"dropped_in,omitempty"` // The cell that holds the writes which it lacks.
+	Replayed  uint64     `json:"replayed_writes,omitempty"`
 
 	LossAccepted bool `json:"loss_accepted,omitempty"` // By this request.
 }
@@ -62,7 +63,7 @@ func (s ShardStatus) String() string {
 	case s.State == ShardUnknown:
 		return fmt.Sprintf("%s may be closed, since it has been failed over and does not answer in %s", subject, s.Home)
 	case s.State == ShardReplaying:
-		return fmt.Sprintf("%s is closed, and has some of its dropped carts back, so it needs the rest: %s", subject, s.Reason)
+		return fmt.Sprintf("%s is closed, and has some of its dropped carts back: %s", subject, s.Reason)
 	}
 	return fmt.Sprintf("%s is closed: %s", subject, s.Reason)
 }

@@ -27,6 +27,8 @@ type Salvage struct {
 	StreamedTo kv.Timestamp `json:"StreamedTo,omitempty"`
 
 	Marks []fleet.Mark `json:"Marks,omitempty"` // Of the range as a home.
+
+	PageSize int `json:"PageSize,omitempty"` // For the backlog, if it is more than usual.
 }
 
 // Salvaged answers a Salvage. Its writes lack their table's name and epoch.
@@ -43,6 +45,9 @@ type Salvaged struct {
 	WentBack bool `json:",omitempty"`
 
 	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the new home has, and kept no record of that.
+
+	Torn bool         `json:",omitempty"` // The page ends within an entry of the backlog.
+	Last kv.Timestamp `json:",omitempty"` // The backlog's newest entry, if the page is from there and another follows.
 }
 
 // A place starts with what is being read.
@@ -113,7 +118,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	case part == inBacklog:
 		after := kv.Timestamp(place.Int())
 		listed := int(place.UintUpTo(math.MaxInt32))
-		err = e.salvageBacklog(&answer, s.Bounds, after, listed)
+		err = e.salvageBacklog(&answer, s, after, listed)
 		if s.Stray && err == nil {
 			answer.Writes, err = e.lastingDeletes(answer.Writes, logged)
 		}
@@ -125,7 +130,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 			answer.Place = backlogPlace(max(cut, span.Backlog.Floor), 0) // Its rows do not show the deletes that are there.
 		}
 	default:
-		err = e.salvageBacklog(&answer, s.Bounds, cut, 0)
+		err = e.salvageBacklog(&answer, s, cut, 0)
 	}
 	for i, w := range answer.Writes {
 		answer.Writes[i].Expires = shiftExpiry(w.Expires, -e.lead())
@@ -182,8 +187,8 @@ func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fl
 
 // salvageBacklog lists a page of the changes in the entries after a clock, leaving out those of the first entry that
 // have been listed. A page may end within an entry, because as JSON a whole entry can be larger than a frame.
-func (e *Evaluator) salvageBacklog(answer *Salvaged, wanted keyspace.Bounds, after kv.Timestamp, listed int) error {
-	size := 0
+func (e *Evaluator) salvageBacklog(answer *Salvaged, s Salvage, after kv.Timestamp, listed int) error {
+	size, limit, last := 0, max(salvagePage, s.PageSize), e.batch.Meta.Span.Backlog.Last
 	for entry, err := range e.view.reader.Backlog(e.bounds, after) {
 		var effects Effects
 		if err == nil {
@@ -193,21 +198,20 @@ func (e *Evaluator) salvageBacklog(answer *Salvaged, wanted keyspace.Bounds, aft
 			return err
 		}
 		for ; listed < len(effects.Changes); listed++ {
-			if size >= salvagePage {
-				answer.Place = backlogPlace(after, listed)
+			if size >= limit {
+				answer.Place, answer.Torn, answer.Last = backlogPlace(after, listed), listed > 0, last
 				return nil
 			}
 			c := effects.Changes[listed]
-			answer.add(wanted, c)
+			answer.add(s.Bounds, c)
 			size += len(c.Key) + len(c.Row.Value) + listingOverhead
 		}
 		after = effects.Meta.Clock
 		listed = 0
 
 		// Dedup records and kept rows are not listed, but they take time to read.
-		size += len(entry)
-		if size >= salvagePage {
-			answer.Place = backlogPlace(after, 0)
+		if size += len(entry); size >= limit-s.PageSize/4 { // A large page leaves room, so that it seldom ends within an entry.
+			answer.Place, answer.Last = backlogPlace(after, 0), last
 			return nil
 		}
 	}

@@ -1,0 +1,132 @@
+package inventory
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A replay repeats a shard's dropped writes in their order, a page at a time. Nothing needs merging, because the shard has
+// been closed since. The row `replaying` says how far it has come, so that any caller can resume it, and none writes a cart
+// again, which would repeat that in the change feed. See journal/6321-carts-at-the-peak.md.
+
+// A DroppedWrite is a write that a failover left in the old cell.
+type DroppedWrite struct {
+	Key, Value []byte
+	Deleted    bool
+	Expires    kv.Timestamp // Of a customer's key.
+}
+
+// A DroppedPage has some dropped writes, oldest first. It may include other shards'.
+type DroppedPage struct {
+	Writes []DroppedWrite
+	Next   []byte // The place of the next page. Empty after the last.
+	Torn   bool   // The next page may have more writes of a transaction that is in this one.
+}
+
+// A Salvage returns a page of the dropped writes of a shard's first failover that began an epoch later than settled. Those of
+// later failovers are not needed, because the shard was closed by then. The first page has an empty place, and a place always
+// gives the same page.
+//
+// It must fail unless its pages are whole. A cell that is silent, or that cannot list every delete, has not shown that
+// nothing else was dropped.
+type Salvage func(d Driver, settled uint64, place []byte) (DroppedPage, error)
+
+// A replayMark is the row `replaying`.
+type replayMark struct {
+	place   []byte // Of the page that is being written.
+	batches int    // How many of that page's have been.
+	torn    bool   // The shard has half a transaction, so the rest must follow.
+	writes  uint64 // In the pages before.
+}
+
+func (m replayMark) encode() []byte {
+	return codec.AppendBytes(codec.AppendUint(codec.AppendBool(codec.AppendUint(nil, m.batches), m.torn), m.writes), m.place)
+}
+
+func replayMarkIn(row kv.Item) (m replayMark, _ error) {
+	if !row.Found {
+		return m, nil
+	}
+	r := codec.NewReader(row.Value)
+	m.batches, m.torn, m.writes, m.place = int(r.UintUpTo(1<<30)), r.Bool(), r.Uint(), r.Bytes()
+	if r.Finish() != nil {
+		return m, failf(Damaged, "the row of a replay cannot be decoded")
+	}
+	return m, nil
+}
+
+// replay goes on from a mark, and fetches each page while it writes the one before. It returns the row of the last mark.
+func (r reopening) replay(settled int64, stillSettled kv.Op, row kv.Item) (kv.Item, error) {
+	mark, err := replayMarkIn(row)
+	if err != nil {
+		return row, err
+	}
+	page, err := r.salvage(r.Driver, uint64(settled), mark.place)
+	for err == nil {
+		var next DroppedPage
+		var fetchErr error
+		err = r.each(2, func(c call, i int) (err error) {
+			if i == 0 {
+				row, err = c.writePage(r.shard, page, stillSettled, row)
+			} else if len(page.Next) > 0 {
+				next, fetchErr = r.salvage(c.Driver, uint64(settled), page.Next)
+			}
+			return err
+		})
+		if err != nil || len(page.Next) == 0 {
+			break
+		}
+		page, err = next, fetchErr
+	}
+	return row, err
+}
+
+// writePage writes what is left of the page that a mark is in. Each write moves the mark on, and fails if another caller has.
+func (c call) writePage(shard Shard, page DroppedPage, stillSettled kv.Op, row kv.Item) (kv.Item, error) {
+	mark, err := replayMarkIn(row)
+	all := batches(shard.replayOps(page.Writes), func(op kv.Op) int { return len(op.Value) })
+	isLast := len(page.Next) == 0
+	if len(all) == 0 && !isLast {
+		all = append(all, nil)
+	}
+	for i := mark.batches; i < len(all) && err == nil; i++ {
+		if mark.batches, mark.torn = i+1, i+1 < len(all); !mark.torn && !isLast {
+			mark = replayMark{place: page.Next, torn: page.Torn, writes: mark.writes + uint64(len(page.Writes))}
+		}
+		advance := kv.Op{Kind: kv.Put, Key: shard.key(rowReplaying), If: unchanged(row), Value: mark.encode()}
+		err = mustHold(c.exec(Carts, kv.Command{Ops: slices.Concat([]kv.Op{stillSettled, advance}, all[i])}))
+		row = kv.Item{Found: true, Value: advance.Value}
+	}
+	return row, err
+}
+
+// replayOps returns the writes that take a shard through a page. It leaves out each that a later one replaces, unless it is a
+// cart's last change for the feed, which shows no seal and no delete.
+func (s Shard) replayOps(dropped []DroppedWrite) (ops []kv.Op) {
+	prefix := s.key("")
+	replaced := map[string]bool{} // False if the key has later writes, none of which the feed shows.
+	for _, w := range slices.Backward(dropped) {
+		row, ours := bytes.CutPrefix(w.Key, prefix)
+		isReplaced, hasLater := replaced[string(row)]
+		if !ours || isReplaced || slices.Contains([]string{rowOpen, rowSettled, rowReplaying, rowDurable}, string(row)) {
+			continue
+		}
+		op, hidden := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value, Until: w.Expires}, false
+		if w.Deleted {
+			op = kv.Op{Kind: kv.Delete, Key: w.Key}
+		}
+		if DescribesCart(w.Key) {
+			_, _, changed, _ := CartOfChange(w.Key, w.Value)
+			hidden = w.Deleted || !changed
+		}
+		if hasLater {
+			ops[len(ops)-1].Separate = true // The feed has only the last write of a key in each part of a transaction.
+		}
+		ops, replaced[string(row)] = append(ops, op), !hidden
+	}
+	slices.Reverse(ops)
+	return ops
+}
