@@ -42,7 +42,7 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 	if table == inventory.Items {
 		watched = d.state.watchHome(cmd.Ops[0].Key)
 	}
-	c, err := t.prepare(ctx, cmd.Ops, &requestOptions{waitRemote: cmd.WaitRemote, ofInventory: true})
+	c, err := t.prepare(ctx, cmd.Ops, &requestOptions{waitRemote: cmd.WaitRemote, ofInventory: true, finishes: cmd.Finishes})
 	if err == nil {
 		err = t.wait(ctx, c, &answer)
 	}

@@ -273,6 +273,7 @@ type requestOptions struct {
 
 	// ofInventory marks a step of the inventory protocol. It may write an inventory's table, and has no request ID.
 	ofInventory bool
+	finishes    bool // See kv.Command.Finishes.
 }
 
 // parse sets the options of a request. If the request is a single operation, op is that operation and takes its own
@@ -311,6 +312,10 @@ func (r *requestOptions) kind() requestKind {
 	switch {
 	case r.remote:
 		return remoteRead
+	case r.finishes && r.waitRemote:
+		return finishingWaitRemoteWrite
+	case r.finishes:
+		return finishingRequest
 	case r.waitRemote:
 		return waitRemoteWrite
 	}

@@ -174,6 +174,9 @@ func (q *rangeQueue) refuses(position keyspace.Position, interactive bool, now t
 	if t := a.throttle.Load(); t != nil && t.refuses(position, a.active.Load(), now) {
 		return true
 	}
+	if q.kind.finishes() {
+		return false // The limits below are shared with the new carts, which must give way.
+	}
 	r := q.router
 	pending := r.pendingCalls.Load()
 	if pending >= congestedLimit && q.isCongested(now) && q.hasShareOfCongestedLimit() {

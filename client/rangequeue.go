@@ -254,7 +254,7 @@ func (q *rangeQueue) commandHeader() kv.Command {
 		return kv.Command{Table: q.copy, Remote: true}
 	}
 	seen := q.cell.seenClock()
-	return kv.Command{Table: q.copy, Seen: seen.at, SeenSignature: seen.signature, WaitRemote: q.kind == waitRemoteWrite}
+	return kv.Command{Table: q.copy, Seen: seen.at, SeenSignature: seen.signature, WaitRemote: q.kind.waitsRemote(), Finishes: q.kind.finishes()}
 }
 
 // handleAnswer acts on the answer to one attempt, which need not be its call's latest.
@@ -347,7 +347,7 @@ func (q *rangeQueue) checkSource(from *cellState, result *kv.Result, c *call) {
 func (q *rangeQueue) resendLater(c *call, result *kv.Result, now time.Time) {
 	q.resend.push(c)
 	q.lastFailure = reasonOfResult(result)
-	if result.Code == kv.Interrupted && result.Detail == "" && q.kind == waitRemoteWrite {
+	if result.Code == kv.Interrupted && result.Detail == "" && q.kind.waitsRemote() {
 		// This is also how a leader ends a write that has waited too long for its standby.
 		q.lastFailure.message = reasonUnconfirmed.message
 	}
@@ -428,7 +428,7 @@ func (q *rangeQueue) whyWaiting(c *call) reason {
 		return q.cell.lastFailure.load()
 	case q.leader == nil:
 		return reasonNoLeader
-	case q.kind == waitRemoteWrite:
+	case q.kind.waitsRemote():
 		return reasonUnconfirmed
 	}
 	return reasonSilence
@@ -511,7 +511,7 @@ func (q *rangeQueue) nextLookup() time.Time {
 
 // usualWait returns how long even a healthy leader takes to answer.
 func (q *rangeQueue) usualWait() time.Duration {
-	if q.kind == waitRemoteWrite {
+	if q.kind.waitsRemote() {
 		return q.cell.roundTrip.load() + standbyWait
 	}
 	return q.cell.roundTrip.load()

@@ -21,8 +21,16 @@ const (
 	homeRequest requestKind = iota
 	waitRemoteWrite
 	remoteRead
+
+	// These are the first two with kv.Command.Finishes. Their own queues keep them clear of the throttle on new carts.
+	finishingRequest
+	finishingWaitRemoteWrite
+
 	requestKinds
 )
+
+func (k requestKind) waitsRemote() bool { return k == waitRemoteWrite || k == finishingWaitRemoteWrite }
+func (k requestKind) finishes() bool    { return k == finishingRequest || k == finishingWaitRemoteWrite }
 
 // A tableKey names a table as it is seen from anywhere or, for calls with InCell, from one cell.
 type tableKey struct{ name, onlyCell string }

@@ -74,6 +74,7 @@ type call struct {
 	began     time.Duration
 
 	needsStandby bool // Its writes wait because the caller asked them to, so they fail where there is no standby.
+	goesAhead    bool // It places or cancels a cart that seems to exist. See kv.Command.Finishes.
 }
 
 func (inv *Inventory) begin(d Driver) call {
@@ -107,6 +108,7 @@ func (c call) exec(table Table, cmd kv.Command) (kv.Result, error) {
 	if cmd.Timeout = min(cmd.Timeout, c.Remaining()); cmd.Timeout <= 0 {
 		return kv.Result{}, errDeadline
 	}
+	cmd.Finishes = c.goesAhead && table == Carts
 	result := c.Exec(table, cmd)
 	if result.Code == kv.NoStandby && !c.needsStandby {
 		return c.execOnOnlyCopy(table, cmd)

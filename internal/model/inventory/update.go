@@ -27,6 +27,9 @@ type change struct {
 // maxIDLead is how far ahead of the caller's clock a new cart's id may be dated. A later one could not be archived in time.
 const maxIDLead = time.Minute
 
+// newIDAge is the age up to which an id is presumed to have no cart. An older one has probably been held, perhaps by another process.
+const newIDAge = time.Second
+
 // An update makes one change, in as many attempts as it takes.
 type update struct {
 	call
@@ -52,12 +55,7 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 	}
 	u := update{call: c, change: ch, id: id, shard: shard, durable: c.layout.Durable, demand: demand{fetches: &c.inventory.fetches, shard: shard}}
 	defer u.demand.set(nil)
-	if row := c.inventory.holds.take(id); row != nil {
-		guess, _ := decodeCart(kv.Item{Found: true, Value: row})
-		u.old, u.guessed = &guess, true
-	} else if ch.likelyNew && !u.isPostdated() {
-		u.old = new(storedCart)
-	}
+	u.guessCart()
 	if err = c.persist(u.attempt); len(u.credits) > 0 {
 		// If this fails too, the units stay in transit until somebody needs them.
 		_ = c.receive(shard, u.credits)
@@ -66,6 +64,20 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 		return Cart{}, u.doubt.qualify(err)
 	}
 	return u.answer, nil
+}
+
+// guessCart saves the first attempt a read, where the cart's row is probably known.
+func (u *update) guessCart() {
+	switch row := u.inventory.holds.take(u.id); {
+	case row != nil:
+		guess, _ := decodeCart(kv.Item{Found: true, Value: row})
+		u.old, u.guessed = &guess, true
+	case u.finishes && (!u.likelyNew || u.Wall().Sub(u.id.Born) >= newIDAge):
+		u.goesAhead = true
+	case u.finishes && (u.durable || u.waitRemote): // Even a write that fails would wait for the standby.
+	case u.likelyNew && !u.isPostdated():
+		u.old = new(storedCart)
+	}
 }
 
 func (u *update) isPostdated() bool { return u.id.Born > u.Wall().Add(maxIDLead) }
@@ -79,6 +91,7 @@ func (u *update) attempt() error {
 		u.old, u.durable = &found, u.durable || found.durable
 	}
 	old := *u.old
+	u.goesAhead = u.finishes && old.State != 0
 	next, err := u.apply(old.Record)
 	waits := u.waitRemote || u.durable && u.finishes
 	if next.State == Placed && old.State != Placed {

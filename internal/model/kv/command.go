@@ -152,6 +152,9 @@ type Command struct {
 	// OfInventory marks a write of the inventory protocol. A node refuses a client's other writes to an inventory's tables.
 	OfInventory bool
 
+	// Finishes marks a step that places or cancels a cart which has been begun. Under load it goes ahead of its range's new work.
+	Finishes bool
+
 	// SharedTable is not sent. A node sets it to the table's name if Table is a group of shared tables.
 	SharedTable string
 	PurgesKnown uint32 // With SharedTable: how many of its group's the node knows of. See sharedtable.Purge.

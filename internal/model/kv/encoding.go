@@ -21,6 +21,7 @@ const (
 	commandHasTimeout
 	commandBatch
 	commandOfInventory
+	commandFinishes
 	commandFlags = 1<<iota - 1
 )
 
@@ -31,7 +32,8 @@ func AppendCommand(b []byte, c *Command) []byte { return AppendOps(AppendCommand
 func AppendCommandHead(b []byte, c *Command) []byte {
 	b = codec.AppendUint(b, codec.Flag(!c.ID.IsZero(), commandHasID)|codec.Flag(c.Seen != 0, commandHasSeen)|
 		codec.Flag(c.WaitRemote, commandWaitRemote)|codec.Flag(c.Remote, commandRemote)|codec.Flag(c.Vouched, commandVouched)|
-		codec.Flag(c.Timeout != 0, commandHasTimeout)|codec.Flag(c.Batch, commandBatch)|codec.Flag(c.OfInventory, commandOfInventory))
+		codec.Flag(c.Timeout != 0, commandHasTimeout)|codec.Flag(c.Batch, commandBatch)|codec.Flag(c.OfInventory, commandOfInventory)|
+		codec.Flag(c.Finishes, commandFinishes))
 	b = codec.AppendUint(b, c.Table)
 	if !c.ID.IsZero() {
 		b = AppendRequestID(b, c.ID)
@@ -58,7 +60,7 @@ func ReadCommandInto(r *codec.Reader, spare []Op) Command {
 	c := Command{
 		Table:      keyspace.TableID(r.UintUpTo(math.MaxUint32)),
 		WaitRemote: flags&commandWaitRemote != 0, Remote: flags&commandRemote != 0, Vouched: flags&commandVouched != 0,
-		Batch: flags&commandBatch != 0, OfInventory: flags&commandOfInventory != 0,
+		Batch: flags&commandBatch != 0, OfInventory: flags&commandOfInventory != 0, Finishes: flags&commandFinishes != 0,
 	}
 	if flags&commandHasID != 0 {
 		c.ID = ReadRequestID(r)

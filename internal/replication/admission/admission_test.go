@@ -321,6 +321,24 @@ func TestWithinARangeNobodyStarves(t *testing.T) {
 	}
 }
 
+func TestHeldCartsAreFinishedAheadOfNewOnes(t *testing.T) {
+	m, fresh := newModel(), &flow{rate: 5 * capacity, oneTag: true}
+	held := &flow{rate: capacity * 2 / 3, oneTag: true, cmd: kv.Command{Finishes: true}}
+	m.add(Own, fresh, held)
+	m.run(2 * time.Second)
+	m.run(2 * time.Second)
+	if wantAllServed(t, held, 40*time.Millisecond); len(fresh.delays) < capacity/4 {
+		t.Errorf("only %d new carts were served", len(fresh.delays))
+	}
+
+	held.rate, fresh.rate = 5*capacity, capacity/20
+	m.run(2 * time.Second)
+	m.run(2 * time.Second)
+	if len(held.delays) < capacity || fresh.refused > len(fresh.delays)/100 {
+		t.Errorf("a flood of held carts had %d served, and new ones had %d refused", len(held.delays), fresh.refused)
+	}
+}
+
 func TestAdoptedTrafficComesInSlowlyAndTakesOnlyWhatIsLeft(t *testing.T) {
 	m, own, adopted := newModel(), &flow{rate: capacity * 2 / 3}, &flow{rate: capacity / 5}
 	m.add(Own, own)

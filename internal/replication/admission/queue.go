@@ -34,11 +34,14 @@ type lane uint8
 const (
 	internal lane = iota // Roles, leases and streams. It goes first, and is not shed.
 	plain
-	hot    // Tags with more than their share of the queue.
-	greedy // Shared tables with more than theirs.
-	batch  // See kv.Command.Batch.
+	finishing // See kv.Command.Finishes. It has all but one of each finishingTurns turns, outside the rota.
+	hot       // Tags with more than their share of the queue.
+	greedy    // Shared tables with more than theirs.
+	batch     // See kv.Command.Batch.
 	lanes
 )
+
+const finishingTurns = 8
 
 // rota says which lane goes next, if it has anything.
 var rota = [...]lane{
@@ -67,6 +70,7 @@ type Queue[T any] struct {
 	tags   [256]int32 // How many are waiting, by some bits of their position.
 	tables [256]int32 // And by tableBucket.
 	turn   uint8
+	ahead  uint8 // The turns that the finishing lane has had since any other.
 
 	tally tally
 	habit habit
@@ -189,6 +193,12 @@ func (q *Queue[T]) Pop() (request T, ok bool) {
 
 func (q *Queue[T]) nextLane() lane {
 	l := internal
+	if waiting := len(q.lanes[finishing]); waiting > 0 && (len(q.lanes[l]) == 0 || q.HoldsUrgent) {
+		if q.ahead++; q.ahead < finishingTurns || waiting == q.Ready() {
+			return finishing
+		}
+		q.ahead = 0
+	}
 	for len(q.lanes[l]) == 0 || l == internal && q.HoldsUrgent {
 		if l = rota[int(q.turn)%len(rota)]; len(q.lanes[plain]) == q.count {
 			return plain
@@ -256,7 +266,7 @@ func (q *Queue[T]) Shed() {
 // surplus reports whether a lane has more than its next batch is sure to take. Batches may be
 // further apart than the target, and refusing what would fit in one makes it no quicker.
 func (q *Queue[T]) surplus(l lane) bool {
-	return l > plain || l == plain && len(q.lanes[l]) > q.sureBatch()
+	return l > finishing || l > internal && len(q.lanes[l]) > q.sureBatch()
 }
 
 // sureBatch returns how many requests the next batch is sure to take from the plain lane. Resent writes cost a Full

@@ -43,11 +43,13 @@ func (ds Shedders) Admit(cmd *kv.Command, p keyspace.Position) bool {
 }
 
 // laneFor takes a nil shedder too. Only a standing queue has a hot lane, or parts writes from reads, for that
-// may reorder one tag's requests.
+// may reorder one tag's requests. Those of an inventory rely on no order.
 func (d *shedder) laneFor(cmd *kv.Command, p keyspace.Position) lane {
 	switch {
 	case cmd.Batch, d != nil && d.full.Load() && cmd.Writes():
 		return batch
+	case cmd.Finishes && cmd.SharedTable == "":
+		return finishing
 	case d != nil && d.hot[uint8(p)].Load():
 		return hot
 	case d != nil && d.greedy[tableBucket(cmd)].Load():
