@@ -80,10 +80,12 @@ func TestHAProxyBalancesTheCheckoutExample(t *testing.T) {
 
 	orders, sellers := 0, map[string]bool{}
 	sh.eventually("every task has taken an order", func() bool {
-		url := "http://" + balancer + "/orders/" + strings.TrimSpace(sh.text("cart", "new").exits(0).stdout)
+		id := strings.TrimSpace(sh.text("cart", "new").exits(0).stdout)
+		cell, _, _ := strings.Cut(id, "/")
 		sh.eventually("the order is placed", func() bool {
-			req, err := http.NewRequest(http.MethodPut, url, strings.NewReader(`[{"item":"mug","quantity":1}]`))
+			req, err := http.NewRequest(http.MethodPut, "http://"+balancer+"/orders/"+id, strings.NewReader(`{"lines":[{"item":"mug","quantity":1}],"payment":"p"}`))
 			sh.must(err)
+			req.Header.Set("Customer", cell+":"+strconv.Itoa(orders))
 			resp, err := http.DefaultClient.Do(req)
 			if err != nil {
 				return false

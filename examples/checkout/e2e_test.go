@@ -44,7 +44,7 @@ func TestTheJobFileRunsAShop(t *testing.T) {
 	}
 	run(cellstone, "inventory", "create", "default", "--timeout=5m")
 	run(cellstone, "stock", "add", "mug", "--by=3", "--timeout=5m")
-	id := strings.TrimSpace(run(cellstone, "cart", "new", "--timeout=5m"))
+	id := strings.TrimSpace(run(cellstone, "cart", "new", "--customer=east-1:ann", "--timeout=5m"))
 	run(cellstone, "job", "run", file, "--wait", "--timeout=5m")
 
 	err := adminapi.Retry(ctx, func(string) {}, func(context.Context) error {
@@ -57,10 +57,12 @@ func TestTheJobFileRunsAShop(t *testing.T) {
 }
 
 func orderTwoMugs(ctx context.Context, addr, id string) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+addr+"/orders/"+id, strings.NewReader(`[{"item":"mug","quantity":2}]`))
+	const order = `{"lines":[{"item":"mug","quantity":2}],"payment":"auth-9"}`
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+addr+"/orders/"+id, strings.NewReader(order))
 	if err != nil {
 		return err
 	}
+	req.Header.Set("Customer", "east-1:ann")
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return err

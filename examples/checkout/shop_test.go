@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -20,43 +21,52 @@ func TestShop(t *testing.T) {
 	defer c.Close()
 	testcell.CreateInventory(t, cell.Addrs[0], "default")
 	inv := c.Inventory("default")
-	if _, err := inv.AddStock(t.Context(), "mug", 3); err != nil {
+	if _, err := inv.AddStock(t.Context(), "mug", 6); err != nil {
 		t.Fatal(err)
 	}
+	var own struct{ Customer, ID string }
 	send := func(method, path, body string) *httptest.ResponseRecorder {
-		resp := httptest.NewRecorder()
-		shop(inv).ServeHTTP(resp, httptest.NewRequest(method, path, strings.NewReader(body)))
+		req, resp := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+		req.Header.Set("Customer", own.Customer)
+		shop(inv).ServeHTTP(resp, req)
 		return resp
 	}
-	newID := func() string {
-		var cart struct{ ID string }
-		if err := json.NewDecoder(send("POST", "/carts", "").Body).Decode(&cart); err != nil {
+	post := func(path string) string {
+		if err := json.NewDecoder(send("POST", path, "").Body).Decode(&own); err != nil {
 			t.Fatal(err)
 		}
-		return cart.ID
+		return own.ID
+	}
+	mugs := func(n int, payment string) string {
+		return fmt.Sprintf(`{"lines":[{"item":"mug","quantity":%d}],"payment":%q}`, n, payment)
 	}
 
-	const one, two = `[{"item":"mug","quantity":1}]`, `[{"item":"mug","quantity":2}]`
-	a, b := newID(), newID()
+	post("/customers")
+	a, b, third, fourth := post("/carts"), post("/carts"), post("/carts"), post("/carts")
 	for _, step := range []struct {
 		method, path, body string
 		status             int
 		says               string
 		left               int64
 	}{
-		{"GET", "/orders/" + a, "", 404, "cart_not_found", 3},
-		{"PUT", "/orders/" + a, two, 200, `"state":"placed"`, 1},
-		{"PUT", "/orders/" + a, two, 200, `"state":"placed"`, 1},
-		{"PUT", "/orders/" + a, one, 400, "cart_id_reused", 1},
-		{"PUT", "/orders/" + b, two, 409, "sold_out", 1},
-		{"PUT", "/orders/" + b, `[{"item":"mug","quantity":-5}]`, 400, "quantity", 1},
-		{"PUT", "/orders/" + b, `[{"item":"mug","count":1}]`, 400, "send a list", 1},
-		{"PUT", "/orders/1", one, 400, "not a cart's id", 1},
-		{"PUT", "/carts/" + b, one, 200, `"state":"held"`, 0},
-		{"PUT", "/orders/" + b, "", 200, `"state":"placed"`, 0},
-		{"DELETE", "/orders/" + a, "", 200, `"state":"canceled"`, 2},
-		{"GET", "/orders/" + a, "", 200, `"state":"canceled"`, 2},
-		{"PUT", "/orders/" + a, two, 409, "cart_ended", 2},
+		{"GET", "/orders/" + a, "", 404, "cart_not_found", 6},
+		{"PUT", "/orders/" + a, mugs(2, "p1"), 200, `"state":"placed"`, 4},
+		{"PUT", "/orders/" + a, mugs(2, "p1"), 200, `"state":"placed"`, 4},
+		{"PUT", "/orders/" + a, mugs(1, "p1"), 400, "cart_id_reused", 4},
+		{"PUT", "/orders/" + b, mugs(5, "p2"), 409, "sold_out", 4},
+		{"PUT", "/orders/" + b, mugs(1, "p1"), 409, "payment/p1", 4},
+		{"PUT", "/orders/" + b, mugs(1, ""), 400, "needs a payment", 4},
+		{"PUT", "/orders/" + b, mugs(-5, "p2"), 400, "quantity", 4},
+		{"PUT", "/orders/" + b, `{"lines":[{"item":"mug","count":1}]}`, 400, "send an object", 4},
+		{"PUT", "/orders/other" + b, mugs(1, "p2"), 400, "not a cart of this customer", 4},
+		{"PUT", "/carts/" + b, mugs(1, ""), 200, `"state":"held"`, 3},
+		{"PUT", "/orders/" + b, mugs(1, "p2"), 200, `"state":"placed"`, 3},
+		{"PUT", "/orders/" + third, mugs(1, "p3"), 200, `"state":"placed"`, 2},
+		{"PUT", "/orders/" + fourth, mugs(1, "p4"), 409, `key "orders"`, 2},
+		{"DELETE", "/orders/" + a, "", 200, `"state":"canceled"`, 4},
+		{"GET", "/orders/" + a, "", 200, `"state":"canceled"`, 4},
+		{"PUT", "/orders/" + a, mugs(2, "p1"), 409, "cart_ended", 4},
+		{"PUT", "/orders/" + fourth, mugs(1, "p4"), 200, `"state":"placed"`, 3},
 	} {
 		resp := send(step.method, step.path, step.body)
 		stock, err := inv.Stock(t.Context(), "mug")
