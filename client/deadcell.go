@@ -35,7 +35,7 @@ func (d *inventoryDriver) endIfCellDies(ctx context.Context, cancel func(), tabl
 	case table != inventory.Items:
 		return nil
 	}
-	key, waitsForStandby := cmd.Ops[0].Key, cmd.WaitRemote
+	key, waitsForStandby := cmd.Ops[0].Key, cmd.WaitRemote && !s.described.Load().Kept
 	return time.AfterFunc(patience, func() {
 		for position := keyspace.PositionOf(key); ctx.Err() == nil; d.Wait(ctx.Done(), probeHeadStart) {
 			switch q := s.tables[table].queueFor(new(requestOptions), position); {

@@ -58,8 +58,8 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 		if result.Code == kv.Overloaded || result.Code == kv.Forbidden {
 			d.refusal.Store(failure)
 		}
-		if cmd.WaitRemote && table == inventory.Carts && d.state.described.Load().Durable {
-			d.state.refreshIfOlder(stalledLayoutLifetime) // An operator may have let orders go on without the standby.
+		if cmd.WaitRemote && (failure.Outcome == ErrRefused || failure.Outcome == ErrUnknown) {
+			d.state.refreshIfOlder(stalledLayoutLifetime) // The inventory may have gained keepers, or ceased to be durable.
 		}
 	}
 	return result

@@ -17,7 +17,7 @@ import (
 // layoutLifetime is how long a client in use may take to notice a new cell by itself. A cart's id that names one makes it ask at once.
 const layoutLifetime = 30 * time.Second
 
-// stalledLayoutLifetime takes its place while the orders of a durable inventory fail.
+// stalledLayoutLifetime takes its place while writes that wait for a standby fail.
 const stalledLayoutLifetime = time.Second
 
 // An inventoryState is what all of a client's calls to one inventory share. There is none until a node has described the
@@ -86,7 +86,7 @@ func (s *inventoryState) layout() inventory.Layout { return layoutOf(s.described
 func layoutOf(described *wire.Inventory) inventory.Layout {
 	return inventory.Layout{
 		Cells: described.Cells, ShardsPerCell: described.Shards, Keep: inventory.DefaultKeep,
-		NoStandby: described.NoStandby, Durable: described.Durable, Restored: described.Restored,
+		NoStandby: described.NoStandby, Durable: described.Durable, Kept: described.Kept, Restored: described.Restored,
 	}
 }
 

@@ -25,7 +25,7 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	t.Parallel()
 	sh := newFleet(t, "--cells=3", "--nodes=3", "--batch=0")
 	sh.run("cart", "new").fails(2, "unknown_inventory")
-	sh.ok("inventory", "create", "default")
+	sh.ok("inventory", "create", "default", "--wait-remote=false")
 	sh.subtest("the command line", testCartCommands)
 	sh.subtest("a customer's keys", testCustomersKeys)
 	sh.subtest("JSON", testCartsInJSON)

@@ -207,7 +207,7 @@ func TestChangeFeedsInAFleet(t *testing.T) {
 		sh.run("table", "alter", "a", "--feed=0").fails(3, "shared_table")
 	})
 	sh.subtest("an inventory", func(sh shell) {
-		sh.ok("inventory", "create", "default")
+		sh.ok("inventory", "create", "default", "--wait-remote=false")
 		sh.run("changes", "--inventory=default").fails(2, "no_feed")
 		sh.ok("inventory", "alter", "default", "--feed=1h").has(`{"name": "default", "feed_ms": 3600000}`)
 		cursor := sh.ok("changes", "--inventory=default").cursor()

@@ -10,7 +10,7 @@ import (
 // createInventory makes an inventory in a cell that stands alone, one table at a time. A repeat finishes one that was interrupted.
 func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpec) (none, error) {
 	spec = spec.WithDefaults()
-	spec.NoStandby = false // The cell's tables do not record it.
+	spec.NoStandby, spec.ChooseWait = false, false // The cell's tables do not record these.
 	tables, err := spec.Tables()
 	if err != nil {
 		return nil, err

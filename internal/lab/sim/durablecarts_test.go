@@ -135,3 +135,50 @@ func TestStoryAShardThatIsNoLongerDurableWaitsForItsDroppedCarts(t *testing.T) {
 		sh.mustBe(inventory.Placed, dropped)
 	})
 }
+
+func TestStoryAnInventoryIsDurableByDefaultOnlyWhereOrdersOutlastARegion(t *testing.T) {
+	for name, c := range map[string]struct {
+		cells            int
+		keepers, durable bool
+	}{"three regions": {3, true, true}, "two regions": {2, true, false}, "no keepers": {3, false, false}} {
+		t.Run(name, func(t *testing.T) {
+			settings := plainFleet()
+			settings.cells, settings.keepers = c.cells, c.keepers
+			tellOfShop(t, settings, time.Hour, func(sh *shop) {
+				for _, name := range []string{shopName, "new", "new"} {
+					sh.insist(directory.MethodCreateInventory, adminapi.InventorySpec{Name: name, ChooseWait: true})
+					sh.settle()
+					layout, _ := sh.chronicle.Map.InventoryLayout(name)
+					sh.must(layout.Durable == (c.durable && name != shopName), "inventory %s is %+v", name, layout)
+				}
+			})
+		})
+	}
+}
+
+func TestStoryADurableShardWithAKeeperSellsWithoutItsStandby(t *testing.T) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+		sh.setDurable(true)
+		span := sh.shard().Span
+		home, standby := sh.site(span.Home.Cell), sh.site(span.Standby.Cell)
+		sh.routes.cut(sh.routes.bothWays(home, standby))
+		sh.wait(10 * time.Second)
+		began := sh.now
+		kept := sh.sell(3, nil, false)
+		sh.mustBe(inventory.Placed, kept)
+		sh.must(sh.now-began < time.Second, "the order and its read took %v", sh.now-began)
+
+		// Another cell needs the shard's units, and they leave it by way of the keeper.
+		sh.cell = sh.site(span.Keeper.Cell)
+		sh.gives("")(sh.inv.Cancel(sh.driver(), sh.sell(shopStock-3, nil, false), false))
+
+		sh.cell = home
+		sh.failOverAfter(func() {})
+		sh.mustOpenByItself()
+		sh.mustBe(inventory.Placed, kept)
+		sh.mustHaveSold(3)
+		home.each((*machine).start)
+	})
+}

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// In a third of a hasty operator's runs, the fleet also sells carts. Each acknowledged order and cancel has a receipt, so it
+// In a third of a hasty operator's runs, the fleet also sells carts, and in half of those durably. Each acknowledged order and cancel has a receipt, so it
 // must be served or listed like any write. Beyond that, no open shard may lack one unless an operator has accepted a loss
 // there, since its units would be sold twice. And the books must balance: by themselves, or after a repair if data was lost.
 
@@ -47,13 +48,17 @@ func (o *hastyOperator) sellCarts() hastyPart {
 	if !o.chance(1.0 / 3) {
 		return hastyPart{}
 	}
-	o.insist(directory.MethodCreateInventory, adminapi.InventorySpec{Name: shopName, Shards: 1, Keep: adminapi.MillisOf(time.Hour)})
+	durable := o.chance(0.5)
+	o.insist(directory.MethodCreateInventory, adminapi.InventorySpec{Name: shopName, Shards: 1, Keep: adminapi.MillisOf(time.Hour), WaitRemote: durable})
 	o.settle()
 	s := &hastySale{
-		cartSale: &cartSale{globe: o.globe, scheduler: o.scheduler, lossAccepted: map[inventory.Shard]bool{}},
+		cartSale: &cartSale{globe: o.globe, durable: durable, scheduler: o.scheduler, lossAccepted: map[inventory.Shard]bool{}},
 		operator: o, acceptedAt: map[inventory.Shard]time.Duration{},
 	}
 	s.inTask(s.stockItems)
+	if durable {
+		s.inTask(s.makeShardsDurable)
+	}
 	s.selling = s.start(s.sell)
 	return hastyPart{steps: []func(*site){s.acceptLoss, s.tryRepair}, recover: s.openShards, check: s.check}
 }
@@ -101,6 +106,7 @@ func (s *hastySale) promise(cart *soldCart, state inventory.State, waited bool) 
 	shard, _ := s.layout().ShardOf(cart.id)
 	_, name, _ := strings.Cut(cart.id.String(), "/")
 	r := &receipt{table: inventory.Carts.Name(shopName), key: fmt.Sprintf("{%v}/cart/%s", shard, name), position: shard.Position(), acked: s.now}
+	waited = waited || slices.Contains(s.durableCells, shard.Cell)
 	r.shows = func(value []byte) bool {
 		record, err := inventory.DecodeRecord(value)
 		s.must(err == nil, "cart %v cannot be read: %v", cart.id, err)

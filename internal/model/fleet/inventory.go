@@ -18,6 +18,7 @@ func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 	for _, c := range m.Cells {
 		layout.Cells = append(layout.Cells, c.Name)
 	}
+	layout.Kept = slices.ContainsFunc(m.Spans, func(s Span) bool { return s.Keeper != nil && s.Table == carts.Name })
 	layout.Cells = carts.RestoredCells.AddTo(layout.Cells)
 	return layout, true
 }

@@ -54,7 +54,7 @@ type share struct {
 	free, received, returned int64
 	revision                 revision
 	returnedAt               kv.Version
-	lag                      time.Duration // Of the shard's standby.
+	lag                      time.Duration // Of the shard's standby, if a return would have to wait for that.
 }
 
 // readShares reads some items in one open shard, at one moment. A timeout of zero means the usual one.
@@ -69,7 +69,10 @@ func (c call) readShares(shard Shard, timeout time.Duration, items ...string) ([
 	}
 	var shares []share
 	for rows := range slices.Chunk(result.Items[1:], 3) {
-		s := share{revision: revision{epoch: result.Epoch}, returnedAt: rows[2].Version, lag: result.Lag}
+		s := share{revision: revision{epoch: result.Epoch}, returnedAt: rows[2].Version}
+		if !c.layout.Kept {
+			s.lag = result.Lag
+		}
 		for i, counter := range []*int64{&s.free, &s.received, &s.returned} {
 			if *counter, err = numberIn(rows[i]); err != nil {
 				return nil, err

@@ -16,6 +16,9 @@ const MethodCreateInventory = "create-inventory"
 
 // provideInventory lays out all of an inventory's tables in one draft, or none.
 func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi.Progress, _ error) {
+	if carts, exists := d.Map.Table(inventory.Carts.Name(spec.Name)); spec.ChooseWait {
+		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && d.namesKeepers && d.activeRegions() >= 3
+	}
 	tables, err := spec.Tables()
 	if err != nil {
 		return progress, err
@@ -33,6 +36,16 @@ func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi
 		progress = cmp.Or(progress, d.progressOfTable(table.Name))
 	}
 	return progress, nil
+}
+
+func (d *draft) activeRegions() int {
+	regions := map[string]bool{}
+	for _, c := range d.Map.Cells {
+		if c.Duty == fleet.Active {
+			regions[c.Region] = true
+		}
+	}
+	return len(regions)
 }
 
 // checkMayBeDurable refuses to make an inventory durable if it could then take no order.

@@ -22,6 +22,10 @@ type InventorySpec struct {
 	WaitRemote bool   `json:"wait_remote"`       // It is durable: every order and cancel waits for the standby.
 	Feed       Millis `json:"feed_ms,omitempty"` // How long it keeps the changes to its carts. Zero for no feed.
 
+	// ChooseWait, in a request, lets the fleet decide WaitRemote. A new inventory is then durable if the loss of a region would
+	// not stop its orders, and an existing one stays as it is.
+	ChooseWait bool `json:"choose_wait,omitempty"`
+
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"` // Only a restore sets it. See fleet.Table.
 }
 

@@ -128,13 +128,14 @@ type Routes struct {
 	Inventory *Inventory `json:"inventory,omitempty"`
 }
 
-// An Inventory is what a client must know of one. It may gain cells, and only Durable changes besides.
+// An Inventory is what a client must know of one. It may gain cells, and only Durable and Kept change besides.
 type Inventory struct {
 	Cells     []string          `json:"cells"`             // Those that have shards.
 	Regions   map[string]string `json:"regions,omitempty"` // By cell.
 	Shards    int               `json:"shards"`            // In each cell.
 	NoStandby bool              `json:"no_standby,omitempty"`
 	Durable   bool              `json:"durable,omitempty"`
+	Kept      bool              `json:"kept,omitempty"`
 	Restored  bool              `json:"restored,omitempty"`
 }
 

@@ -72,8 +72,14 @@ func (d *Server) createTable(ctx context.Context, spec adminapi.TableSpec) (admi
 }
 
 func (d *Server) createInventory(ctx context.Context, spec adminapi.InventorySpec) (adminapi.None, error) {
-	if _, err := d.create(ctx, "inventory "+spec.Name, directory.MethodCreateInventory, spec); err != nil || !spec.WaitRemote {
+	if _, err := d.create(ctx, "inventory "+spec.Name, directory.MethodCreateInventory, spec); err != nil || !spec.WaitRemote && !spec.ChooseWait {
 		return nil, err
+	}
+	if err := d.refresh(ctx, actor.Timeout); err != nil {
+		return nil, adminapi.Errorf(adminapi.Unknown, "not_started", "inventory %s exists, but its policy cannot be read back; run this again", spec.Name)
+	}
+	if layout, _ := d.knownMap().InventoryLayout(spec.Name); !layout.Durable {
+		return nil, nil
 	}
 	return nil, d.awaitSetting(ctx, spec.Name, true)
 }

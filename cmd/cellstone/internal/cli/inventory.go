@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -36,11 +38,22 @@ func (a *app) createInventoryCommand() *cobra.Command {
 			return badUsage("--shards, --keep and --replicas must be above zero")
 		}
 		spec.Name, spec.Keep = args[0], adminapi.MillisOf(*keep)
-		err := a.createTables(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateInventory(ctx, spec) })
+		spec.ChooseWait = !cmd.Flags().Changed("wait-remote")
+		var tables []adminapi.TableSpec
+		err := a.createTables(cmd.Context(), func(ctx context.Context, node contact) (err error) {
+			if err = node.CreateInventory(ctx, spec); err == nil && spec.ChooseWait {
+				tables, err = node.Tables(ctx)
+			}
+			return err
+		})
 		if err != nil {
 			return cannot("create inventory "+brief(spec.Name), err)
 		}
-		return a.say(spec, "Inventory %s is ready, with %s in each cell.", spec.Name, count(spec.Shards, "shard"))
+		carts, state := inventory.Carts.Name(spec.Name), "ready"
+		if spec.ChooseWait = false; spec.WaitRemote || slices.ContainsFunc(tables, func(t adminapi.TableSpec) bool { return t.Name == carts && t.Durable }) {
+			spec.WaitRemote, state = true, "ready and durable"
+		}
+		return a.say(spec, "Inventory %s is %s, with %s in each cell.", spec.Name, state, count(spec.Shards, "shard"))
 	}
 	return cmd
 }

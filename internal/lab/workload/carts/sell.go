@@ -141,7 +141,7 @@ func (s *sale) shop(ctx context.Context, c *cart, due time.Duration) {
 		return
 	}
 	if c.duplicate {
-		if answer, err := s.place(ctx, c, c.lines); err == nil && !answer.Duplicate || err != nil && !mayPass(err) {
+		if answer, err := s.place(ctx, c); err == nil && !answer.Duplicate || err != nil && !mayPass(err) {
 			s.failf("order %s was placed again, and that gave %+v, %v", c.id, answer, err)
 		}
 	}
@@ -154,32 +154,32 @@ func (s *sale) shop(ctx context.Context, c *cart, due time.Duration) {
 }
 
 func (s *sale) holdAndPlace(ctx context.Context, c *cart) (err error) {
-	inv, lines := s.inventories[c.cell], c.lines
+	inv := s.inventories[c.cell]
 	first, cancel := context.WithTimeout(ctx, s.Deadline)
 	defer cancel()
 	if c.id, err = inv.NewCartID(first); err != nil {
 		return err
 	}
 	if c.hold {
-		answer, err := inv.Hold(first, c.id, lines, s.HoldFor)
+		answer, err := inv.Hold(first, c.id, c.lines, s.HoldFor)
 		if err := s.expect(c, client.CartHeld, answer, err); err != nil {
 			return err
 		}
-		c.held, c.placing, lines = true, s.now(), nil
+		c.held, c.placing = true, s.now()
 	}
-	answer, err := s.place(ctx, c, lines)
+	answer, err := s.place(ctx, c)
 	c.fetched = answer.Fetched
 	return err
 }
 
-func (s *sale) place(ctx context.Context, c *cart, lines []client.Line) (client.Cart, error) {
+func (s *sale) place(ctx context.Context, c *cart) (client.Cart, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline)
 	defer cancel()
 	var wait client.Option
 	if c.waitRemote {
 		wait = client.WaitRemote()
 	}
-	answer, err := s.inventories[c.cell].Place(ctx, c.id, lines, s.orderOf(c), wait)
+	answer, err := s.inventories[c.cell].Place(ctx, c.id, c.lines, s.orderOf(c), wait)
 	return answer, s.expect(c, client.CartPlaced, answer, err)
 }
 
