@@ -9,7 +9,7 @@ func TestInventoriesAreCreatedAndListed(t *testing.T) {
 	for name, cells := range map[string]string{"alone": "--cells=1", "in a fleet": "--cells=2"} {
 		t.Run(name, func(t *testing.T) {
 			sh := newFleet(t, cells, "--nodes=3", "--batch=0")
-			for _, bad := range [][]string{{"a:b"}, {""}, {"shop", "--shards=7"}, {"shop", "--shards=0"}, {"shop", "--keep=1ms"}, {"shop", "--replicas=4"}} {
+			for _, bad := range [][]string{{"a:b"}, {""}, {"shop", "--shards=33"}, {"shop", "--shards=0"}, {"shop", "--keep=1ms"}, {"shop", "--replicas=4"}} {
 				sh.run(append([]string{"inventory", "create"}, bad...)...).exits(2)
 			}
 			sh.run("inventory", "create", "shop", "--replicas=5").exits(3)
@@ -69,7 +69,7 @@ func TestAnInventorySurvivesRestoresIntoOtherShapes(t *testing.T) {
 func TestBenchOfCarts(t *testing.T) {
 	t.Parallel()
 	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
-	for _, bad := range [][]string{{"--holds=1"}, {"--carts", "--holds=2"}, {"--carts", "--find-max"}, {"--carts", "--shards=7"}, {"--rate=5", "--clients=5"}} {
+	for _, bad := range [][]string{{"--holds=1"}, {"--carts", "--holds=2"}, {"--carts", "--find-max"}, {"--carts", "--shards=33"}, {"--rate=5", "--clients=5"}} {
 		sh.run(append([]string{"bench", "checkout"}, bad...)...).exits(2)
 	}
 	sh.ok("bench", "checkout", "--carts", "--rate=30", "--duration=1s", "--deadline=1m", "--holds=0.5", "--flash-share=0.5", "--flash-stock=3", "--seed=1").
