@@ -39,16 +39,17 @@ type call struct {
 	ended atomic.Bool
 
 	// The owner's lock guards these fields.
-	ops        []byte       // Encoded at the start, so that the caller may reuse its buffers at once.
-	id         kv.RequestID // If the client makes the ID, it does so at the first attempt, so that IDs rise on the wire.
-	attempts   attempts
-	latest     attemptID
-	resent     bool
-	sentTo     incarnation // Only if it has a pin.
-	sentAt     time.Time   // Of the latest attempt.
-	backoff    *backoff    // Nil until the call is refused for load.
-	list       *callList   // Nil while the call is in an inbox, and once it has ended.
-	prev, next *call
+	ops          []byte       // Encoded at the start, so that the caller may reuse its buffers at once.
+	id           kv.RequestID // If the client makes the ID, it does so at the first attempt, so that IDs rise on the wire.
+	attempts     attempts
+	latest       attemptID
+	resent       bool
+	sentToOthers bool        // An earlier attempt may yet be answered by another incarnation.
+	sentTo       incarnation // Only if it has a pin.
+	sentAt       time.Time   // Of the latest attempt.
+	backoff      *backoff    // Nil until the call is refused for load.
+	list         *callList   // Nil while the call is in an inbox, and once it has ended.
+	prev, next   *call
 
 	// A remote read must reach the watermarks that had been seen when it was first sent to its present source. Later
 	// ones do not bind it, since reads that overlap may be answered in any order.

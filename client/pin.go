@@ -37,14 +37,15 @@ func (p *pin) load() incarnation { return incarnation(p.held.Load()) }
 func (p *pin) take(i incarnation) bool { return p.held.CompareAndSwap(0, uint32(i)) || p.load() == i }
 
 // aimAt reports whether a call may be sent to an incarnation. An earlier one than the pin's will refuse it, and so have the
-// client look for newer routes. All the attempts that may yet be answered go to one, so that it is known which has answered.
+// client look for newer routes.
 func (c *call) aimAt(to incarnation) bool {
 	if c.pin == nil {
 		return true
 	}
-	if pinned := c.pin.load(); pinned != 0 && pinned < to || c.attempts.open > 0 && c.sentTo != to {
+	if pinned := c.pin.load(); pinned != 0 && pinned < to {
 		return false
 	}
+	c.sentToOthers = c.sentToOthers || c.attempts.open > 0 && c.sentTo != to
 	c.sentTo = to
 	return true
 }

@@ -266,6 +266,9 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	if !c.fits(result) {
 		*result = kv.Failure(kv.Interrupted, "a node's answer did not fit the request")
 	}
+	if c.sentToOthers && c.latest != a.attempt && result.Code.Outcome() != kv.Refused {
+		*result = kv.Failure(kv.Interrupted, "the answer may have come from a table that has since been dropped")
+	}
 	q.checkSource(batch.from, result, c)
 	if result.Now != 0 {
 		q.router.ids.clock.refused(batch.from, result.Now, now)
