@@ -155,7 +155,7 @@ func TestWorkOfManyRequestsStaysWithItsTable(t *testing.T) {
 			sh, flags := start(t)
 			rows := sh.fileOf("rows.jsonl", sampleRows(5)...)
 			create := func(table string) {
-				sh.ok(append([]string{"table", "create", table, "--feed=1h"}, flags...)...)
+				sh.okOnceTheDirectoryAnswers(append([]string{"table", "create", table, "--feed=1h"}, flags...)...)
 				sh.ok("import", rows, "--table", table)
 			}
 			create("prices")
@@ -166,7 +166,7 @@ func TestWorkOfManyRequestsStaysWithItsTable(t *testing.T) {
 			sh.run("changes", "--after", feedCursor, "--table=other").fails(2, "cursor_too_old")
 
 			replace := func() {
-				sh.ok("table", "drop", "prices", "--yes")
+				sh.okOnceTheDirectoryAnswers("table", "drop", "prices", "--yes")
 				create("prices")
 			}
 			work := transfer.Transfer{Table: sh.table("prices"), Rate: 1000, Counts: new(transfer.Counts)}
@@ -199,6 +199,17 @@ func TestWorkOfManyRequestsStaysWithItsTable(t *testing.T) {
 			mustFail("an export", <-exported)
 		})
 	}
+}
+
+// okOnceTheDirectoryAnswers repeats only the refusal that a starved directory causes, which changes nothing.
+func (sh shell) okOnceTheDirectoryAnswers(args ...string) {
+	sh.t.Helper()
+	var r reply
+	sh.eventually("the directory answers", func() bool {
+		r = sh.run(args...)
+		return r.exit != 3 || !strings.Contains(r.stderr, "(no_directory)")
+	})
+	r.exits(0)
 }
 
 // A heldWriter writes no row until it is released.
