@@ -402,6 +402,27 @@ func TestStoryAWriteThatWaitsOnTwoSaturatedLinksHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestStoryAKeeperThatIsBehindLeavesRoomOnItsLink(t *testing.T) {
+	settings := withManyRanges()
+	settings.makeRoomForLargeRequests()
+	tellOfKeepers(t, settings, func(sc *scene) {
+		sc.shoppers.running = false
+		sharesLink := func(s fleet.Span) bool { return s.Home.Cell == sc.home.name && s.Standby.Cell == sc.third.name }
+		neighbor := sc.chronicle.Map.Spans[slices.IndexFunc(sc.chronicle.Map.Spans, sharesLink)]
+		keeper := *sc.span().Keeper
+		sc.part(sc.home, sc.standby)
+		for _, r := range sc.routes.bothWays(sc.home, sc.third) {
+			r.rate, r.queue = linkRate, linkQueue
+		}
+		const lasts, valueSize = 12 * time.Second, 8000
+		load := sc.loadSteadily(sc.span(), 3*linkRate/valueSize, valueSize)
+		sc.wait(lasts)
+		load.stopped = true
+		lag, stored := sc.lagOf(neighbor), sc.logReport(keeper).Bytes
+		sc.must(lag < 3*time.Second && stored > uint64(lasts.Seconds())*linkRate/2, "a stream on the keeper's link lags by %v, and the log has %d bytes", lag, stored)
+	})
+}
+
 func TestStoryALagLimitGoesByTheKeeperToo(t *testing.T) {
 	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(2000))})

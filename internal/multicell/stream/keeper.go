@@ -33,7 +33,8 @@ type keeper struct {
 	arrived  []arrival
 	endings  []ending
 
-	pullsLarge bool // Some line has asked for an entry beyond its share of the memory.
+	pullsLarge bool          // Some line has asked for an entry beyond its share of the memory.
+	fastest    time.Duration // The shortest round trip of a pull.
 }
 
 // logHead is a log's durable state.
@@ -120,7 +121,7 @@ func (d *ReceiverSet) claimLog(t *actor.Task, log keyspace.TableID) (*actor.Reco
 }
 
 func (p *keeperPost) open(t *actor.Task) (k *keeper, err error) {
-	k = &keeper{post: p, set: p.set, log: p.log}
+	k = &keeper{post: p, set: p.set, log: p.log, fastest: greatestKeepTimeout}
 	if k.record, err = p.set.claimLog(t, p.log); err != nil {
 		return nil, err
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// A keeper has at most one pull on its way to each range, and sends the next only once the answer is stored. That bounds its
-// memory and its share of a narrow link, and leaves nothing to reorder.
+// A keeper has at most one pull on its way to each range, and sends the next only once the answer is stored. That leaves
+// nothing to reorder. The size of an answer follows the link's queue; see keeper.resize.
 
 const (
 	// keeperRest is the pause between the pulls of a span with nothing to copy. It bounds what a lost wake costs a write.
@@ -21,8 +21,9 @@ const (
 	// A pull's timeout starts short, since no other can overtake it. It grows for the sake of a saturated link.
 	leastKeepTimeout, greatestKeepTimeout = 2 * time.Second, 16 * time.Second
 
-	// A log's lines share batchSize, within these bounds.
-	leastKeepLimit, greatestKeepLimit = 16 << 10, 1 << 20
+	// Each line may have an answer of restingLimit. Those that are behind share keeperMemory beyond that.
+	restingLimit = 16 << 10
+	keeperMemory = 2 * batchSize
 )
 
 // A section is the part of a log that one span of the map writes to.
@@ -46,6 +47,7 @@ type line struct {
 	awaitsStore bool
 	claim       claim
 	nextSize    int
+	limit       int
 	timeout     time.Duration
 
 	// From the last answer.
@@ -97,7 +99,7 @@ func (k *keeper) matchLines(parts []logPart) {
 	before := k.lines
 	k.lines = nil
 	for _, p := range parts {
-		l := &line{timeout: leastKeepTimeout}
+		l := &line{limit: restingLimit, timeout: leastKeepTimeout}
 		if len(before) > 0 && before[0].part.First == p.First {
 			l, before = before[0], before[1:]
 		}
@@ -168,6 +170,7 @@ func (k *keeper) pull(t *actor.Task, l *line, rests bool) bool {
 	began := t.Now()
 	entries, err := eval.ParseAnswer(t.Exec(s.home, eval.Control{Keep: &keep}.Command(keep.Bounds, nil), l.timeout), &answer)
 	l.timeout = min(max(leastKeepTimeout, 2*(t.Now()-began)), greatestKeepTimeout)
+	k.resize(l, t.Now()-began, &answer)
 	if err != nil || !answer.Known {
 		return false
 	}
@@ -195,6 +198,25 @@ func (k *keeper) pull(t *actor.Task, l *line, rests bool) bool {
 	return answer.Open
 }
 
+// resize sets a line's limit after a pull. It halves while answers queue, so that the streams on the same link get their turn.
+func (k *keeper) resize(l *line, took time.Duration, answer *eval.Kept) {
+	if answer.Known {
+		k.fastest = min(k.fastest, took)
+	}
+	switch {
+	case took-k.fastest > congested+min(2*answer.Round, maxExcuse):
+		l.limit = max(minLimit, l.limit/2)
+	case answer.NextSize == 0:
+		l.limit = max(restingLimit, l.limit*7/8)
+	default:
+		free := keeperMemory
+		for _, other := range k.lines {
+			free -= max(0, other.limit-restingLimit)
+		}
+		l.limit = min(max(2*l.limit, answer.NextSize), l.limit+max(0, free), maxLimit)
+	}
+}
+
 // isWorthStoring keeps a span at rest from making its keeper write.
 func (a *arrival) isWorthStoring(s *section, full bool) bool {
 	before := &a.part
@@ -208,10 +230,9 @@ func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 	if l.sampleLast <= s.through {
 		l.fresh, l.sampleTime = max(l.fresh, l.sampleTime), 0
 	}
-	limit := min(max(leastKeepLimit, batchSize/len(k.lines)), greatestKeepLimit)
 	keep := eval.Keep{
 		Bounds: keyspace.Bounds{Table: s.bounds.Table, First: l.part.First, Last: l.part.Last}, Epoch: s.epoch, Log: k.log,
-		Has: l.part.LogExtent, Limit: limit, Room: limit, Now: t.Wall(),
+		Has: l.part.LogExtent, Limit: l.limit, Room: max(l.limit, restingLimit), Now: t.Wall(),
 		Covers: s.bounds, Copied: s.through, Fresh: l.fresh, Leadership: l.leadership,
 	}
 	if l.part.Closed < s.need {

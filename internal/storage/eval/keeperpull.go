@@ -49,6 +49,7 @@ type Keep struct {
 type Kept struct {
 	Bounds     keyspace.Bounds `json:"bounds"` // The range's.
 	Leadership time.Duration   `json:"leadership"`
+	Round      time.Duration   `json:"round,omitempty"` // See Evaluator.SetRound.
 
 	Known      bool `json:"known,omitempty"`      // The range is a home that has this keeper.
 	Uncompared bool `json:"uncompared,omitempty"` // It is cold, and awaits a Keep with its Leadership.
@@ -74,7 +75,7 @@ func (p keeperPull) answer() (answer Kept, entries []byte, err error) {
 	e := p.e
 	span := &e.batch.Meta.Span
 	o := &span.Backlog
-	answer = Kept{Bounds: e.bounds, Leadership: e.opened}
+	answer = Kept{Bounds: e.bounds, Leadership: e.opened, Round: e.round}
 	k := o.Keepers.find(p.Log)
 	if mode := span.Role.Mode; k == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
 		return answer, nil, nil
