@@ -234,8 +234,8 @@ func (d *actorLoop) LeasedRanges(done func([]fleet.LeasedRange)) {
 	d.post(func() { done(d.process.host.LeasedRanges()) })
 }
 
-func (d *actorLoop) JudgeTime(testimonies []celltime.Testimony) {
-	d.process.post(func() { d.process.host.JudgeTime(testimonies) })
+func (d *actorLoop) JudgeTime(round celltime.Round) {
+	d.process.post(func() { d.process.host.JudgeTime(round) })
 }
 
 func (d *actorLoop) SetWaits(waits []fleet.Wait) {

@@ -147,6 +147,9 @@ func TestStoryAllClocksAreCorrectedTogetherAndNoLeaderMoves(t *testing.T) {
 		step := []time.Duration{time.Minute, -time.Minute}[st.telling%2]
 		st.each(func(m *machine) { m.stepClock(step) })
 		st.wait(5 * time.Second)
+		if step > 0 {
+			st.misleadOperator(step, 4*time.Second)
+		}
 		st.must(st.leader() == a && st.watched().term == term, "the leader has moved")
 		follows := func(m *machine) bool { return m.process.cellTime.Now(m.process.time()) == m.process.time().Wall }
 		st.must(len(st.those(follows)) == len(st.machines), "only %v have followed the clocks", st.those(follows))

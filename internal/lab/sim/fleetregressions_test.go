@@ -18,8 +18,7 @@ import (
 
 func TestStoryANewLeaderDoesNotTrustItsRangesTimeForLag(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
-		sc.home.each(func(m *machine) { m.stepClock(30 * time.Second) })
-		sc.wait(2 * time.Second)
+		sc.home.misleadOperator(30*time.Second, 4*time.Second)
 		sc.home.each(func(m *machine) { m.stepClock(0) })
 		sc.part(sc.home, sc.standby)
 		sc.serve(sc.write())

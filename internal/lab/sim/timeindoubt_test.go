@@ -97,6 +97,68 @@ func TestStoryNoWrongCellExpiresAKeyEarlyOrStopsTheOthers(t *testing.T) {
 	}
 }
 
+// Every clock steps ahead, and the home and the directory restart. Only the standby has watched the true time, and they cannot reach it.
+func TestStoryCellsThatStartAheadWaitForASilentCell(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 150 * time.Second})
+		l.placeAndWait("1")
+		l.stepEveryClock(170 * time.Second)
+		l.wait(voteLifetime)
+		cut := l.routes.cut(l.routes.bothWays(standby, home, l.directory))
+		powerCycle(home)
+		powerCycle(l.directory)
+		l.wait(15 * time.Second)
+		l.routes.mend(cut)
+		l.wait(20 * time.Second)
+		l.stepEveryClock(0)
+		l.wait(voteLifetime)
+		l.must(l.readEventually("hold"), "the key has expired early")
+	})
+}
+
+func (g *globe) stepEveryClock(skew time.Duration) {
+	for _, s := range g.sites() {
+		s.each(func(m *machine) { m.stepClock(skew) })
+	}
+}
+
+func TestStoryTwoCellsThatStartAheadDoNotOutvoteAThird(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 150 * time.Second})
+		for _, s := range l.sites() {
+			s.each((*machine).cutPower)
+		}
+		l.stepEveryClock(170 * time.Second)
+		standby.each(func(m *machine) { m.stepClock(0) })
+		for _, s := range l.sites() {
+			s.each((*machine).start)
+		}
+		l.wait(20 * time.Second)
+		l.stepEveryClock(0)
+		l.wait(voteLifetime)
+		l.must(l.readEventually("hold"), "the key has expired early")
+	})
+}
+
+func TestStoryAStepOfUnderAMinuteExpiresNothing(t *testing.T) {
+	for _, when := range []string{"runs", "starts"} {
+		t.Run("as the home "+when, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+				l.victim = home
+				l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 50 * time.Second})
+				home.each(func(m *machine) { m.stepClock(50 * time.Second) })
+				if when == "starts" {
+					powerCycle(home)
+				}
+				l.wait(voteLifetime)
+				l.must(l.readEventually("hold"), "the key has expired early")
+			})
+		})
+	}
+}
+
 func TestStoryAFleetCountsALongPowerCutWithNoOperator(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
 		l.victim = home

@@ -39,6 +39,9 @@ const (
 // stays below 2^53, so JSON carries it exactly.
 type Timestamp int64
 
+// TimeTolerance is the most by which a time may be in doubt, and keys still expire by it.
+const TimeTolerance = 2 * time.Second
+
 // MaxTimestamp is the latest that a request may have seen.
 const MaxTimestamp = 1 << 52
 

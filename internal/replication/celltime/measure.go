@@ -86,7 +86,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 		c.Follow(m.CellTime, readAfter, arrived, now)
 	}
 	c.trust.forgiveDrift(arrived)
-	c.notePeerStanding(m.Standing, m.CellTime.Add(-arrived))
+	c.notePeerStanding(m.Standing, interval{earliest: m.CellTime.Add(-arrived), latest: m.CellTime.Add(-readAfter)})
 	switch {
 	case !c.Agreed():
 		c.start(now)

@@ -12,15 +12,19 @@ import (
 // A key that has expired stays expired, so the cell time does not follow its clocks far ahead on their word alone. It holds
 // such a step off, and runs on by the monotonic clock, until a peer, another cell or an operator confirms the later time.
 // The step may be true, as after a freeze of the whole cell, so meanwhile the time is in doubt: it is the cell time or
-// up to Doubt later. A step back expires nothing, and is followed at once.
+// up to Doubt later. If nothing settles that, a small step is followed once drift could have gained as much. No ttl is set
+// meanwhile, so no key loses more than drift could take from it. A step back expires nothing, and is followed at once.
 //
 // Nobody watches an outage either. A cell that starts must take its clocks' word, but in a fleet its time is Unconfirmed,
 // and its ranges expire nothing by it, until other cells have been asked. See witnesses.go, and
-// journal/6021-doubt-time-that-nobody-watched.md.
+// journal/6210-no-key-expires-by-an-unchecked-time.md.
 
 // MaxStep is the most that recent steps forward may add up to and be taken on trust. It is also how far
 // apart the times of two cells may be and agree.
-const MaxStep = time.Minute
+const MaxStep = kv.TimeTolerance
+
+// maxDriftedStep is the largest step that is followed for having lasted.
+const maxDriftedStep = time.Minute
 
 // A Standing says how well a cell time has been checked outside its cell. The values are part of the nodes' protocol.
 type Standing uint8
@@ -43,16 +47,33 @@ type trust struct {
 	steppedAt time.Duration
 	highest   kv.Timestamp
 
-	held    kv.Timestamp // That of a majority of the clocks, if it is being held off.
-	refuted bool         // Another cell has shown that the held time is wrong.
+	held    kv.Timestamp  // That of a majority of the clocks, if it is being held off.
+	verdict verdict       // On the held time.
+	drifted time.Duration // What drift could have gained while that was unsettled.
 
 	fleet    kv.Timestamp // That of the other cells, if they agree on a later one than this node's.
 	disputed bool         // The time is Unconfirmed because the other cells that answer could not settle it.
 }
 
+// A verdict is what other cells have said of a time that is held off.
+type verdict uint8
+
+const (
+	unasked   verdict = iota
+	unsettled         // They cannot tell, or there are none.
+	refuted           // One has shown that it is wrong.
+)
+
+func (t *trust) hold(origin kv.Timestamp, v verdict) {
+	if v != unsettled {
+		t.drifted = 0
+	}
+	t.held, t.verdict = origin, v
+}
+
 // publishedTrust is the part of a trust that any goroutine may read.
 type publishedTrust struct {
-	witnessed, steady, unconfirmed, wantsWitnesses atomic.Bool
+	watched, steady, unconfirmed, wantsWitnesses atomic.Bool
 }
 
 // IsUnconfirmed reports whether the node holds replicas, and has a time that nothing may expire by yet.
@@ -70,7 +91,7 @@ func (c *Clock) NoteStored(stored kv.Timestamp, now Reading) {
 // Doubt returns how much later than the cell time the true time may be.
 func (c *Clock) Doubt() time.Duration {
 	latest := c.currentOrigin()
-	if !c.trust.refuted {
+	if c.trust.verdict != refuted {
 		latest = max(latest, c.trust.held)
 	}
 	if c.trust.standing < Witnessed {
@@ -109,6 +130,11 @@ func (c *Clock) setStanding(s Standing) {
 	c.publishTrust()
 }
 
+// hasWatched reports whether the cell time rests on more than the word of the cell's clocks.
+func (c *Clock) hasWatched() bool {
+	return c.standing() == Witnessed || c.standing() == Accepted && c.trust.held != 0
+}
+
 // publishTrust follows every change of the trust, the origin or the peers.
 func (c *Clock) publishTrust() {
 	standing, hasPeers := c.standing(), len(c.peers) > 0
@@ -116,7 +142,7 @@ func (c *Clock) publishTrust() {
 		c.trust.noteOwn(c.currentOrigin())
 	}
 	steady := standing == Witnessed && c.trust.held == 0
-	c.outside.witnessed.Store(standing == Witnessed)
+	c.outside.watched.Store(c.hasWatched())
 	c.outside.steady.Store(steady)
 	c.outside.unconfirmed.Store(standing == Unconfirmed && hasPeers)
 	c.outside.wantsWitnesses.Store(c.config.InFleet && hasPeers && c.Known() && !steady)
@@ -132,17 +158,24 @@ func (t *trust) noteOwn(origin kv.Timestamp) {
 
 // forgiveDrift takes off the steps what drift can explain.
 func (t *trust) forgiveDrift(mono time.Duration) {
-	t.stepped = max(0, t.stepped-maxDrift(mono-t.steppedAt))
+	drift := maxDrift(mono - t.steppedAt)
+	t.stepped = max(0, t.stepped-drift)
+	if t.verdict == unsettled {
+		t.drifted = min(t.drifted+drift, maxDriftedStep)
+	}
 	t.steppedAt = mono
 }
 
 func agree(a, b kv.Timestamp) bool { return a.Sub(b).Abs() <= MaxStep }
 
+// allows reports whether an origin agrees with any in the interval.
+func (i interval) allows(origin kv.Timestamp) bool { return agree(i.nearest(origin), origin) }
+
 // noteMove follows a change of the origin, which was at before.
 func (c *Clock) noteMove(before kv.Timestamp) {
 	origin := c.currentOrigin()
 	if agree(c.trust.held, origin) {
-		c.trust.held, c.trust.refuted = 0, false
+		c.trust.hold(0, unasked)
 	}
 	switch {
 	case agree(before, origin):
@@ -157,8 +190,8 @@ func (c *Clock) noteMove(before kv.Timestamp) {
 // followMajority moves the cell time to where a majority of the clocks demand, unless that is too far ahead.
 func (c *Clock) followMajority(target kv.Timestamp) {
 	t := &c.trust
-	if c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep-t.stepped+c.tolerance() {
-		t.held, t.refuted = 0, false
+	if c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep-t.stepped+t.drifted+c.tolerance() {
+		t.hold(0, unasked)
 		c.setOrigin(target)
 		return
 	}
@@ -168,24 +201,30 @@ func (c *Clock) followMajority(target kv.Timestamp) {
 			c.skipTo(tally, further)
 		}
 	}
-	t.refuted = t.refuted && agree(t.held, target)
-	t.held = target
+	switch {
+	case !c.config.InFleet:
+		t.hold(target, unsettled)
+	case agree(t.held, target):
+		t.held = target
+	default:
+		t.hold(target, unasked)
+	}
 	c.publishTrust()
 }
 
-// notePeerStanding takes what a peer knows of its own cell time, whose origin is no earlier than given.
-func (c *Clock) notePeerStanding(standing Standing, origin kv.Timestamp) {
+// notePeerStanding takes what a peer knows of its own cell time, whose origin is among those given.
+func (c *Clock) notePeerStanding(standing Standing, origins interval) {
 	if standing == Unconfirmed {
 		return
 	}
-	c.trust.reached = max(c.trust.reached, origin)
+	c.trust.reached = max(c.trust.reached, origins.earliest)
 	if !c.Agreed() {
 		return
 	}
-	if c.standing() == Unconfirmed && !agree(origin, c.currentOrigin()) {
-		c.setOrigin(origin)
+	if c.standing() == Unconfirmed && !origins.allows(c.currentOrigin()) {
+		c.setOrigin(origins.earliest)
 	}
-	if standing > c.standing() && agree(origin, c.currentOrigin()) {
+	if standing > c.standing() && origins.allows(c.currentOrigin()) {
 		c.setStanding(standing)
 	}
 }

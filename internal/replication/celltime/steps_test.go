@@ -61,14 +61,37 @@ func TestSmallStepsForwardCountTogether(t *testing.T) {
 	n := newNetwork(t, 0, 0, 0)
 	n.run(10 * time.Second)
 	for steps := range time.Duration(20) {
-		n.stepAll((steps + 1) * 50 * time.Second)
+		n.stepAll((steps + 1) * 1500 * ms)
 	}
-	n.expect(50*time.Second, 0)
-	n.expectDoubt(950 * time.Second)
+	n.expect(1500*ms, 0)
+	n.expectDoubt(28500 * ms)
+}
 
-	n.stepAll(100 * time.Second)
-	n.run(10 * time.Minute)
-	n.expect(100*time.Second, 0) // Drift can explain that much by now.
+func TestASmallStepIsFollowedOnceDriftCouldHaveGainedAsMuch(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	n.run(time.Hour)
+	n.stepAll(30 * time.Second)
+	n.run(270 * time.Second)
+	n.expect(0, 0)
+	n.expectDoubt(30 * time.Second)
+	n.run(20 * time.Second)
+	n.expect(30*time.Second, 0)
+
+	n.stepAll(2 * time.Minute)
+	n.run(time.Hour)
+	n.expect(30*time.Second, 0)
+}
+
+func TestASmallStepThatAnotherCellRefutesIsNeverFollowed(t *testing.T) {
+	n := startInFleet(t, 0)
+	n.judge(n.nodes[0], witness{})
+	n.run(time.Second)
+	n.stepAll(5 * time.Second)
+	for range 600 {
+		n.judge(n.nodes[0], witness{steady: true}) // The others are cut off, or are the directory's followers.
+		n.run(time.Second)
+	}
+	n.expect(0, 10*ms)
 }
 
 func TestAnOperatorsWordAtOneNodeMovesItsCell(t *testing.T) {
@@ -129,16 +152,23 @@ type witness struct {
 	skew    time.Duration
 	steady  bool
 	holding bool // Its time was witnessed, and its clocks have stepped since.
+	silent  bool
+	took    time.Duration // For its answer to arrive.
 }
 
 func (n *network) judge(at *node, witnesses ...witness) {
-	var testimonies []celltime.Testimony
+	round := celltime.Round{Complete: true}
 	for _, w := range witnesses {
-		testimonies = append(testimonies, celltime.Testimony{
-			Time: epoch.Add(n.now + w.skew), Witnessed: w.steady || w.holding, Steady: w.steady, Arrived: n.read(at).Mono,
+		if w.silent {
+			round.Complete = false
+			continue
+		}
+		round.Answers = append(round.Answers, celltime.Testimony{
+			Time: epoch.Add(n.now + w.skew - w.took), Watched: w.steady || w.holding, Steady: w.steady,
+			Sent: n.read(at).Mono - w.took, Arrived: n.read(at).Mono,
 		})
 	}
-	at.Judge(testimonies)
+	at.Judge(round)
 }
 
 func TestOtherCellsSettleTheTimeOfACellThatStarts(t *testing.T) {
@@ -159,7 +189,12 @@ func TestOtherCellsSettleTheTimeOfACellThatStarts(t *testing.T) {
 		"behind a running cell":                {skew: -day, witnesses: []witness{steady}, time: -day, doubt: day},
 		"the only other is ahead":              {witnesses: []witness{{skew: day}}},
 		"the only other is plainly behind":     {witnesses: []witness{{skew: -day}}},
-		"one of two others is a little behind": {witnesses: []witness{{skew: -5 * time.Minute}, right}},
+		"ahead, with one, of another":          {skew: day, witnesses: []witness{{skew: day}, right}, unconfirmed: true, time: day},
+		"ahead, with one, beside a silent one": {skew: day, witnesses: []witness{{skew: day}, {silent: true}}, unconfirmed: true, time: day},
+		"beside a running and a silent one":    {witnesses: []witness{{silent: true}, steady}},
+		"a little ahead of a running cell":     {skew: 5 * time.Second, witnesses: []witness{steady}},
+		"the answer is slow":                   {witnesses: []witness{{steady: true, took: 7 * time.Second}}},
+		"one of two others is plainly behind":  {witnesses: []witness{{skew: -day}, right}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startInFleet(t, c.skew)

@@ -11,79 +11,120 @@ import (
 // This file settles a node's time by those of other cells. A node asks them only until its time is Witnessed, and while it
 // holds a step off, so a fleet with right clocks asks nothing after its start.
 
+// startPatience is how long a node that starts waits for silent cells before it reports that as a dispute.
+const startPatience = 30 * time.Second
+
 // A Testimony is the time of another cell, or of the directory.
 type Testimony struct {
 	Time kv.Timestamp `json:"time"`
 
-	Witnessed bool `json:"witnessed,omitempty"` // See Standing.
-	Steady    bool `json:"steady,omitempty"`    // It is Witnessed, and the cell's own clocks do not dispute it.
+	Watched bool `json:"watched,omitempty"` // It rests on more than the word of that cell's clocks.
+	Steady  bool `json:"steady,omitempty"`  // It is Witnessed, and the cell's own clocks do not dispute it.
 
-	// Arrived is the asker's monotonic clock, when it had the answer.
-	Arrived time.Duration `json:"-"`
+	// These are the asker's monotonic clock, before it asked and once it had the answer.
+	Sent, Arrived time.Duration `json:"-"`
 }
 
-// origin is never later than the witness's.
-func (t Testimony) origin() kv.Timestamp { return t.Time.Add(-t.Arrived) }
+func (t Testimony) origins() interval {
+	return interval{earliest: t.Time.Add(-t.Arrived), latest: t.Time.Add(-t.Sent)}
+}
+
+func (t Testimony) isBefore(origin kv.Timestamp) bool {
+	return origin.Sub(t.origins().latest) > MaxStep
+}
+
+// A Round is the answers to one round of questions.
+type Round struct {
+	Answers  []Testimony
+	Complete bool // They are from the directory, and from every other cell that has not been failed over.
+}
 
 // Testify returns what to tell another cell, given the cell time.
 func (p *Published) Testify(now kv.Timestamp) Testimony {
-	return Testimony{Time: now, Witnessed: p.outside.witnessed.Load(), Steady: p.outside.steady.Load()}
+	return Testimony{Time: now, Watched: p.outside.watched.Load(), Steady: p.outside.steady.Load()}
 }
 
 // WantsWitnesses reports whether the node should ask other cells for the time, and give their answers to Judge.
 func (p *Published) WantsWitnesses() bool { return p.outside.wantsWitnesses.Load() }
 
 // A backing is how many cells have some time. One that is steady outweighs any number that are not, and so does one that has
-// kept a witnessed time, since cells that start or step together may share a wrong time service.
-type backing struct{ steady, witnessed, cells int }
+// watched its time, since cells that start or step together may share a wrong time service.
+type backing struct{ steady, watched, cells int }
 
 func (b backing) compare(other backing) int {
-	return cmp.Or(b.steady-other.steady, b.witnessed-other.witnessed, b.cells-other.cells)
+	return cmp.Or(b.steady-other.steady, b.watched-other.watched, b.cells-other.cells)
 }
 
-// Judge takes the answers of one round of questions.
-func (c *Clock) Judge(testimonies []Testimony) {
-	if len(testimonies) == 0 || !c.WantsWitnesses() {
+// Judge settles the node's time, as far as a round allows.
+func (c *Clock) Judge(round Round) {
+	if len(round.Answers) == 0 || !c.WantsWitnesses() {
 		return
 	}
 	own, t := c.currentOrigin(), &c.trust
-	testimonies = slices.DeleteFunc(slices.Clone(testimonies), func(w Testimony) bool {
-		return !w.Steady && !agree(w.origin(), own) && t.stored.Sub(w.origin()) > MaxStep // This cell has been past it.
+	answers := slices.DeleteFunc(slices.Clone(round.Answers), func(w Testimony) bool {
+		return !w.Steady && !w.origins().allows(own) && w.isBefore(t.stored) // This cell has been past it.
 	})
-	best, backed, decided := c.bestBacked(testimonies)
-	t.refuted, t.fleet, t.disputed = false, 0, false
+	hasEarlier := func(origin kv.Timestamp) bool {
+		return slices.ContainsFunc(answers, func(w Testimony) bool { return w.isBefore(origin) })
+	}
+	best, backed, decided := c.bestBacked(answers)
+
+	// Cells that have only started may share a wrong time. One that is silent, or earlier, may be the only one that is right.
+	unwatched := t.standing == Unconfirmed && backed.watched == 0
+	t.fleet, t.disputed = 0, false
+	verdict := unsettled
 	switch {
+	case unwatched && !round.Complete:
+		t.disputed = t.steppedAt > startPatience
+	case unwatched && hasEarlier(min(best, own)):
+		t.disputed = true
 	case !decided || backed == backing{cells: 1}:
-		t.disputed = slices.ContainsFunc(testimonies, func(w Testimony) bool { return own.Sub(w.origin()) > MaxStep })
-		if !t.disputed {
+		if t.disputed = hasEarlier(own); !t.disputed {
 			t.standing = max(t.standing, Accepted)
 		}
 	case agree(best, own):
 		t.standing = Witnessed
-		t.refuted = backed.steady > 0
+		if backed.steady > c.backingOf(t.held, answers).steady {
+			verdict = refuted
+		}
 	case agree(best, t.held):
 		c.setOrigin(t.held)
 		t.standing = Witnessed
+	case t.held != 0 && backed.steady > 0: // Nothing else corrects a time that its own clocks dispute.
+		c.setOrigin(best)
+		t.standing, verdict = Witnessed, refuted
 	case best > own:
 		t.standing, t.fleet = Accepted, best
 	case t.standing == Unconfirmed:
 		c.agreed.Store(true)
 		c.setOrigin(best)
-		t.standing = Witnessed
-		t.held, t.refuted = own, backed.steady > 0
+		t.standing, t.held = Witnessed, own
+		if backed.steady > 0 {
+			verdict = refuted
+		}
+	}
+	if t.held != 0 {
+		t.hold(t.held, verdict)
 	}
 	c.publishTrust()
 }
 
-// bestBacked returns the origin that has the most backing, unless a different one has as much.
-func (c *Clock) bestBacked(testimonies []Testimony) (best kv.Timestamp, most backing, decided bool) {
+// bestBacked returns the origin that has the most backing, unless a different one has as much. A witness stands for this
+// cell's own time, or for the one that it holds off, if it allows that.
+func (c *Clock) bestBacked(answers []Testimony) (best kv.Timestamp, most backing, decided bool) {
 	best = c.currentOrigin()
-	most, decided = c.backingOf(best, testimonies), true
-	for _, w := range testimonies {
-		backed := c.backingOf(w.origin(), testimonies)
+	most, decided = c.backingOf(best, answers), true
+	for _, w := range answers {
+		origin := w.origins().earliest
+		if own := c.currentOrigin(); w.origins().allows(own) {
+			origin = own
+		} else if w.origins().allows(c.trust.held) {
+			origin = c.trust.held
+		}
+		backed := c.backingOf(origin, answers)
 		if order := backed.compare(most); order > 0 {
-			best, most, decided = w.origin(), backed, true
-		} else if order == 0 && !agree(w.origin(), best) {
+			best, most, decided = origin, backed, true
+		} else if order == 0 && !w.origins().allows(best) {
 			decided = false
 		}
 	}
@@ -91,23 +132,23 @@ func (c *Clock) bestBacked(testimonies []Testimony) (best kv.Timestamp, most bac
 }
 
 // backingOf counts this cell for both of its times, if it is holding one off.
-func (c *Clock) backingOf(origin kv.Timestamp, testimonies []Testimony) (b backing) {
+func (c *Clock) backingOf(origin kv.Timestamp, answers []Testimony) (b backing) {
 	if agree(origin, c.currentOrigin()) || agree(origin, c.trust.held) {
 		b.cells++
 	}
-	if agree(origin, c.currentOrigin()) && c.trust.standing == Witnessed {
-		b.witnessed++
+	if agree(origin, c.currentOrigin()) && c.hasWatched() {
+		b.watched++
 	}
-	for _, w := range testimonies {
-		if !agree(origin, w.origin()) {
+	for _, w := range answers {
+		if !w.origins().allows(origin) {
 			continue
 		}
 		b.cells++
 		if w.Steady {
 			b.steady++
 		}
-		if w.Witnessed {
-			b.witnessed++
+		if w.Watched {
+			b.watched++
 		}
 	}
 	return b

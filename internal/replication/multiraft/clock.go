@@ -21,8 +21,8 @@ func (h *Host) FollowCellTime(cellTime kv.Timestamp, sent, arrived time.Duration
 }
 
 // JudgeTime takes the times of other cells. See celltime.Clock.Judge.
-func (h *Host) JudgeTime(testimonies []celltime.Testimony) {
-	h.updateClock(func() { h.clock.Judge(testimonies) })
+func (h *Host) JudgeTime(round celltime.Round) {
+	h.updateClock(func() { h.clock.Judge(round) })
 }
 
 // AcceptTime takes an operator's word that the cell's clocks are right. See celltime.Clock.Accept.

@@ -54,7 +54,7 @@ type Node interface {
 	SetWaits([]fleet.Wait)
 
 	// JudgeTime passes on the times of other cells. See celltime.Clock.Judge.
-	JudgeTime([]celltime.Testimony)
+	JudgeTime(celltime.Round)
 
 	LeaseHolder
 }

@@ -1,6 +1,8 @@
 package actorhost
 
 import (
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
@@ -9,17 +11,18 @@ import (
 // methodTime is served by the leader of every cell and of the directory: nothing, and a celltime.Testimony.
 const methodTime = "time"
 
-// maxWitnessCells bounds the cells that one round asks, besides the directory. Later rounds ask the others.
+// maxWitnessCells bounds the cells that a cell's round asks, besides the directory. Later rounds ask the others. The directory
+// asks them all, so after a start of a large fleet it settles the time first.
 const maxWitnessCells = 4
 
 // A timeChecker asks other cells for the time, whenever its node wants witnesses. See package celltime.
 type timeChecker struct {
 	cell  string
 	clock *celltime.Published
-	judge func([]celltime.Testimony)
+	judge func(celltime.Round)
 
 	cells []fleet.Cell // From the latest map that the node has. In the directory, only a leader has one.
-	next  int          // Where in cells the next round begins.
+	next  int          // Where among them the last round began.
 }
 
 func (c *timeChecker) setMap(m *fleet.Map) {
@@ -42,34 +45,43 @@ func (c *timeChecker) run(t *actor.Task) {
 }
 
 func (c *timeChecker) witnesses() (names []string) {
-	for range c.cells {
-		c.next = (c.next + 1) % len(c.cells)
-		if other := c.cells[c.next]; other.Name != c.cell && !other.Retired {
+	for _, other := range c.cells {
+		if other.Name != c.cell && !other.Retired {
 			names = append(names, other.Name)
 		}
-		if len(names) == maxWitnessCells {
-			break
-		}
 	}
-	if c.cell != fleet.DirectoryCell {
-		names = append(names, fleet.DirectoryCell)
+	if c.cell == fleet.DirectoryCell {
+		return names
 	}
-	return names
+	if len(names) > maxWitnessCells {
+		c.next = (c.next + maxWitnessCells) % len(names)
+		names = slices.Concat(names[c.next:], names)[:maxWitnessCells]
+	}
+	return append(names, fleet.DirectoryCell)
 }
 
-// ask waits long for the first answer, since a link may be saturated, and briefly for the rest, since a cell may be down.
-func (c *timeChecker) ask(t *actor.Task, witnesses []string) (answers []celltime.Testimony) {
+// isEverybody reports whether the directory and every other cell are among those heard. A failover ends the wait for a cell.
+func (c *timeChecker) isEverybody(heard map[string]bool) bool {
+	isAwaited := func(other fleet.Cell) bool { return !heard[other.Name] && other.Duty != fleet.Failed }
+	return heard[fleet.DirectoryCell] && len(c.cells) > 0 && !slices.ContainsFunc(c.cells, isAwaited)
+}
+
+// ask waits long for answers that can settle the time, since a link may be saturated, and briefly for the rest, since a cell may be down.
+func (c *timeChecker) ask(t *actor.Task, witnesses []string) (round celltime.Round) {
+	heard, watched := map[string]bool{c.cell: true}, false
 	asking := t.Go(func(t *actor.Task) {
 		actor.Each(t, witnesses, func(t *actor.Task, name string) {
+			sent := t.Now()
 			answer, err := actor.Call[celltime.Testimony](t, actor.CellLeader(name), methodTime, nil, fleet.LeaseTerm)
 			if err == nil {
-				answer.Arrived = t.Now()
-				answers = append(answers, answer)
+				answer.Sent, answer.Arrived = sent, t.Now()
+				heard[name], watched = true, watched || answer.Watched
+				round = celltime.Round{Answers: append(round.Answers, answer), Complete: c.isEverybody(heard)}
 			}
 		})
 	})
 	defer asking.Stop()
-	t.Until(actor.Forever, func() bool { return asking.Ended() || len(answers) > 0 })
+	t.Until(actor.Forever, func() bool { return asking.Ended() || watched || round.Complete })
 	t.Until(fleet.SlowRoundTrip, asking.Ended)
-	return answers
+	return round
 }

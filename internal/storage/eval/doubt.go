@@ -18,14 +18,14 @@ func (e *Evaluator) Resume(watched time.Duration) {
 	// The cell time is behind the range's, so only the monotonic clock shows what has passed. If that were left out, the
 	// range's time would leap when the clocks are put right. The margin is for that clock's drift.
 	meta := &e.batch.Meta
-	if reached := meta.Time.Add(watched); reached.Sub(e.now.Wall) > maxSkew+watched/slowdownDivisor {
+	if reached := meta.Time.Add(watched); reached.Sub(e.now.Wall) > kv.TimeTolerance+watched/slowdownDivisor {
 		meta.setTime(reached)
 	}
 }
 
 // timeToFollow returns the cell time, unless it is Unconfirmed and far beyond the time that the range has reached.
 func (now Time) timeToFollow(reached kv.Timestamp) kv.Timestamp {
-	if now.Unconfirmed && now.Wall.Sub(reached) > maxSkew {
+	if now.Unconfirmed && now.Wall.Sub(reached) > kv.TimeTolerance {
 		return reached
 	}
 	return now.Wall
@@ -36,7 +36,7 @@ func (e *Evaluator) latest() kv.Timestamp {
 	return max(e.batch.Meta.Time, e.now.Wall.Add(e.now.Doubt))
 }
 
-func (e *Evaluator) isInDoubt() bool { return e.latest().Sub(e.batch.Meta.Time) > maxSkew }
+func (e *Evaluator) isInDoubt() bool { return e.latest().Sub(e.batch.Meta.Time) > kv.TimeTolerance }
 
 func (e *Evaluator) mayHaveExpired(expires kv.Timestamp) bool {
 	return e.batch.Meta.Time < expires && expires <= e.latest()
@@ -77,7 +77,7 @@ func (e *Evaluator) scanUnlessInDoubt(cmd *kv.Command, p keyspace.Position) (kv.
 // refusalForDoubt has clients wait for a start to be confirmed, as they do for a closed home. A step may need an operator.
 func (e *Evaluator) refusalForDoubt() kv.Result {
 	if e.now.Unconfirmed {
-		return kv.Failure(kv.NoLease, "the request depends on a ttl, and no other cell has confirmed this cell's time since it started")
+		return kv.Failure(kv.NoLease, "the request depends on a ttl, and the other cells have not confirmed this cell's time since it started; `cellstone status` says what to do if that lasts")
 	}
 	return kv.Failure(kv.ClockSkew, "the request depends on a ttl, and the cell's time is in doubt by %v; `cellstone status` says what to do",
 		e.latest().Sub(e.batch.Meta.Time).Round(time.Second))
