@@ -50,13 +50,34 @@ func (c *Core) TableToDrop(name string) keyspace.TableID {
 	return table.ID
 }
 
+// A Drop names a table, and the count of restores that had begun before its caller checked that none is under way.
+type Drop struct {
+	Table         keyspace.TableID `json:"table"`
+	RestoresBegun uint64           `json:"restores_begun,omitempty"`
+}
+
+// PrepareDrop returns the Drop of a name, whose Table is zero if there is none.
+func (c *Core) PrepareDrop(name string) Drop {
+	return Drop{Table: c.TableToDrop(name), RestoresBegun: c.m.Ledger.RestoresBegun}
+}
+
+// BeginRestore refuses every Drop that was prepared before now.
+func (c *Core) BeginRestore(time.Time, adminapi.None) (*cell.Delta, error) {
+	d := c.m.Next()
+	d.Rows.Ledger.RestoresBegun++
+	return d, nil
+}
+
 // DropTable abandons a table's ranges, as a fleet's cell does with a copy. The name stays taken until FreeTableName.
-func (c *Core) DropTable(_ time.Time, id keyspace.TableID) (*cell.Delta, error) {
-	table, known := c.m.TableByID(id)
+func (c *Core) DropTable(_ time.Time, drop Drop) (*cell.Delta, error) {
+	table, known := c.m.TableByID(drop.Table)
 	if !known {
 		return nil, adminapi.Errorf(adminapi.NotFound, "unknown_table", "the cell has gone back to before that table was made")
 	} else if table.Copy {
 		return nil, nil
+	}
+	if drop.RestoresBegun != c.m.Ledger.RestoresBegun {
+		return nil, adminapi.Errorf(adminapi.Refused, "overruled", "a restore has begun since this command did, so table %s was not dropped", table.Name)
 	}
 	table.Copy, table.Dropping = true, true
 	return c.putTable(c.m.KeepingOnly(table, nil)), nil

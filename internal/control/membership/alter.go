@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -25,16 +25,24 @@ func (m *Member) alterTable(ctx context.Context, change adminapi.TableChange) (s
 	return adminapi.SpecOfCellTable(table), nil
 }
 
+// FenceDrops follows the claim of a restore. See controller.Core.BeginRestore.
+func (m *Member) FenceDrops(ctx context.Context) error {
+	return m.askForChange(ctx, "begin-restore", nil)
+}
+
 // dropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
-func (m *Member) dropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
-	var id keyspace.TableID
-	switch err := m.askController(ctx, patiently, "table-to-drop", req.Name, &id); {
+func (m *Member) dropTable(ctx context.Context, req adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error) {
+	var drop controller.Drop
+	switch err := m.askController(ctx, patiently, "table-to-drop", req.Name, &drop); {
 	case err != nil:
 		return nil, errNoController // Nothing has been asked that could change the cell.
-	case id == 0:
+	case drop.Table == 0:
 		return nil, adminapi.ErrUnknownTable(req.Name)
 	}
-	if err := m.askForChange(ctx, adminapi.MethodDropTable.Name, id); err != nil {
+	if err := checkNotRestoring(); err != nil {
+		return nil, err
+	}
+	if err := m.askForChange(ctx, adminapi.MethodDropTable.Name, drop); err != nil {
 		return nil, err
 	}
 	silent := m.refreshEveryNode(ctx)
@@ -42,7 +50,7 @@ func (m *Member) dropTable(ctx context.Context, req adminapi.DropRequest) (admin
 		return nil, adminapi.Errorf(adminapi.Unknown, "not_finished", "table %s is being dropped, but %s and %s do not answer, and may still serve it",
 			req.Name, silent[0].Name, silent[i].Name).Advise("Run this again once the nodes that are down are all in one domain.")
 	}
-	if m.askController(ctx, patiently, "free-table-name", id, nil) != nil {
+	if m.askController(ctx, patiently, "free-table-name", drop.Table, nil) != nil {
 		return nil, adminapi.Errorf(adminapi.Unknown, "not_finished", "table %s is dropped, but its name may not be free yet", req.Name).Advise("Run this again.")
 	}
 	return nil, nil

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -68,8 +67,9 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 
 		adminapi.MethodAlterTable.Name: change(m, core.AlterTable),
 		"tables-named":                 look(m, func(c core, _ time.Time, name string) []string { return c.Map().TablesNamed(name) }),
-		"table-to-drop":                look(m, func(c core, _ time.Time, name string) keyspace.TableID { return c.TableToDrop(name) }),
+		"table-to-drop":                look(m, func(c core, _ time.Time, name string) controller.Drop { return c.PrepareDrop(name) }),
 		adminapi.MethodDropTable.Name:  change(m, core.DropTable),
+		"begin-restore":                change(m, core.BeginRestore),
 		"free-table-name":              change(m, core.FreeTableName),
 	}
 }

@@ -54,12 +54,12 @@ func (m *Member) alterTables(ctx context.Context, change adminapi.TableChange) (
 }
 
 // DropTable drops a table of a cell that stands alone.
-func (m *Member) DropTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
+func (m *Member) DropTable(ctx context.Context, req adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error) {
 	if req.Watch {
 		return nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so a drop needs no watching", m.cfg.Cell)
 	}
 	return nil, m.eachTableNamed(ctx, req.Name, func(table string) error {
-		_, err := m.dropTable(ctx, adminapi.DropRequest{Name: table})
+		_, err := m.dropTable(ctx, adminapi.DropRequest{Name: table}, checkNotRestoring)
 		return err
 	})
 }

@@ -203,6 +203,9 @@ type Ledger struct {
 	Holdings    uint64      `json:"holdings,omitempty"` // The serial of the fleet map that the copies follow.
 	Fleet       string      `json:"fleet,omitempty"`    // The ID of the cell's fleet, once that has one. It never changes.
 
+	// RestoresBegun rises whenever the restore of a backup claims a cell that stands alone. It fences the drops that checked before that.
+	RestoresBegun uint64 `json:"restores_begun,omitempty"`
+
 	// ClockSecret is the secret of the cell's kv.ClockKey. It never changes, and only nodes may see it.
 	ClockSecret string `json:"clock_secret,omitempty"`
 }

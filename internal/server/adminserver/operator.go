@@ -34,7 +34,10 @@ type Cell interface {
 	Handler() http.Handler
 	Status(context.Context) (adminapi.Status, error)
 	Refresh(context.Context) (*cell.Map, error)
-	DropTable(context.Context, adminapi.DropRequest) (adminapi.None, error) // For a cell that stands alone.
+
+	// These are for a cell that stands alone.
+	DropTable(_ context.Context, _ adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error)
+	FenceDrops(context.Context) error
 }
 
 // Config says where a Server is, and how it reaches the rest of the fleet.

@@ -60,8 +60,13 @@ func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none admin
 		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup's ID has 1 to %d bytes", maxBackupID)
 	}
 	switch held, err := d.tryClaim(ctx, req); {
-	case err != nil || held == req:
+	case err != nil || held == req && !d.alone():
 		return none, err
+	case held == req:
+		if err := d.cfg.Cell.FenceDrops(ctx); err != nil {
+			return none, adminapi.Errorf(adminapi.Unknown, backup.CodeUnavailable, "the restore has claimed the cell, but its controller does not answer: %v", err)
+		}
+		return none, nil
 	case held.Backup != "" && held.Backup != req.Backup:
 		return none, backup.ErrRestoring(held.Backup)
 	}

@@ -111,10 +111,7 @@ func (d *Server) dropTable(ctx context.Context, req adminapi.DropRequest) (admin
 	if _, err := d.cfg.Cell.Refresh(ctx); hasCode(err, adminapi.CodeNotJoined) {
 		return nil, err
 	}
-	if err := d.checkNotRestoring(ctx, req.Name); err != nil {
-		return nil, err
-	}
-	return d.cfg.Cell.DropTable(ctx, req)
+	return d.cfg.Cell.DropTable(ctx, req, func() error { return d.checkNotRestoring(ctx, req.Name) })
 }
 
 func (d *Server) dropFleetTable(ctx context.Context, req adminapi.DropRequest) (adminapi.None, error) {
