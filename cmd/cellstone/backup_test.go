@@ -175,6 +175,8 @@ func TestARetryAfterARestoreIsAppliedOnce(t *testing.T) {
 	}
 	source.addBallast()
 	before := take(source, "before")
+	dated := "--request-id=" + kv.RequestID{Born: kv.TimestampOf(time.Now()), Session: 1}.String()
+	source.insist("add", "sold-0", "--by=0", dated)
 	var after []any
 	source.must(source.backUpAround(dir, func() { after = take(source, "after the cut") }))
 	source.ok("dev", "down", "--destroy")
@@ -184,6 +186,7 @@ func TestARetryAfterARestoreIsAppliedOnce(t *testing.T) {
 	if first, second := take(target, "before"), take(target, "after the cut"); !slices.Equal(first, before) || !slices.Equal(second, after) {
 		t.Errorf("the retries got %v and %v, and not %v and %v", first, second, before, after)
 	}
+	target.run("add", "sold-0", "--by=0", dated).fails(4, "request_id_too_old")
 	for i := range 20 {
 		target.ok("get", fmt.Sprint("sold-", i)).has(`{"value": "2"}`)
 	}

@@ -12,12 +12,21 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
+// Salt is mixed into a shared table's request IDs, since the same ID in another table is another request. It is part of the disk
+// format, and zero for no table.
+func Salt(table string) uint64 {
+	if table == "" {
+		return 0
+	}
+	return xxhash.Sum64String(table)
+}
+
 // Rewrite turns a valid command for a shared table into one for its group, except for cmd.Table. It changes cmd.Ops in place.
 // If restore is not nil, the command's result must pass through it on its way to the client.
 func Rewrite(cmd *kv.Command, table string) (restore func(kv.Result) kv.Result) {
 	cmd.SharedTable = table
 	if !cmd.ID.IsZero() {
-		cmd.ID.Session ^= xxhash.Sum64String(table) // The same ID in another table is another request. This is part of the disk format.
+		cmd.ID.Session ^= Salt(table)
 	}
 	if cmd.Ops[0].Feed {
 		return nil // The range picks the changes of cmd.SharedTable.

@@ -65,7 +65,7 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 			m.hasOwnIDs = r.hasOwnIDs.Load()
 		}
 		if !errors.Is(err, errOtherTables) && !hasCode(err, CodeCutLost) {
-			m.Cut, m.Tables = c.at, c.tables
+			m.Cut, m.Tables, m.NewestID = c.at, c.tables, c.newestID
 			return m, err
 		}
 		later, failure := call(ctx, f, MethodLayout, nil)

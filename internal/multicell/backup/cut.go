@@ -28,6 +28,8 @@ type cut struct {
 	parts  []Part
 	backup uint64
 	at     kv.Timestamp
+
+	newestID kv.Timestamp // See Manifest.NewestID. It is known once every range has passed the cut.
 }
 
 // take gives every range the cut, before any of their clocks has reached it.
@@ -65,10 +67,15 @@ var errOtherTables = errors.New("a table was created or dropped while the cut wa
 // group that the cut has is simply added to c.tables.
 func (c *cut) checkTables(ctx context.Context) error {
 	await := eval.Step{Verb: eval.Await, Backup: c.backup, At: c.at}
-	err := c.visit(ctx, c.parts, await, func(i int, r eval.Report) error { return refusal(c.parts[i], r.Verdict) })
+	newest := make([]kv.Timestamp, len(c.parts))
+	err := c.visit(ctx, c.parts, await, func(i int, r eval.Report) error {
+		newest[i] = max(newest[i], r.NewestID)
+		return refusal(c.parts[i], r.Verdict)
+	})
 	if err != nil {
 		return err
 	}
+	c.newestID = slices.Max(newest)
 	layout, err := call(ctx, c.fleet, MethodLayout, nil)
 	if err != nil {
 		return err

@@ -64,14 +64,18 @@ func (r *Restore) loadAll(ctx context.Context) error {
 	for _, f := range r.Manifest.Files {
 		files = append(files, &loading{File: f})
 	}
-	for due := files; len(due) > 0; {
+	for due := files; ; {
+		told, err := r.forgetDatedIDs(ctx)
+		if err != nil {
+			return err
+		}
 		if err := r.loadFiles(ctx, due); err != nil {
 			return err
 		}
-		if err := r.awaitStandbys(ctx, due); err != nil {
+		if err := r.awaitStandbys(ctx, told); err != nil {
 			return err
 		}
-		err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
+		err = each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
 			for table := range files[i].samples {
 				if err := r.findSamples(ctx, files[i], table); err != nil {
 					return err
@@ -88,12 +92,39 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		}
 		r.layout = layout
 		due = slices.DeleteFunc(slices.Clone(files), func(f *loading) bool { return !f.lost && layout.hasHomes(f.homes) })
-		if len(due) > 0 {
-			r.options.Notice("A span has changed its home or gone back, which may have dropped keys, " +
-				"so those are being loaded again.")
+		if len(due) == 0 && layout.hasHomes(told) {
+			return nil
 		}
+		r.options.Notice("A span has changed its home or gone back, which may have dropped keys, so those are being loaded again.")
 	}
-	return nil
+}
+
+// forgetDatedIDs tells every range of the tables that it has no record of the backup's dated request IDs, so that it applies
+// no retry of one. It returns the homes that it has told, which cover the tables.
+func (r *Restore) forgetDatedIDs(ctx context.Context) ([]Part, error) {
+	parts := r.destinations.partsIn(r.layout)
+	homes := make([]loading, len(parts))
+	forget := eval.Step{Verb: eval.Forget, At: cmp.Or(r.Manifest.NewestID, r.Manifest.Cut)}
+	if r.options.nameOf(r.options.Table) != r.options.Table {
+		forget.At = 0 // No retry goes to the new name, and its group may be in use.
+	}
+	err := inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
+		for first := parts[i].Bounds.First; ; {
+			p, reply, err := r.stepAt(ctx, parts[i].Table, first, forget, nil)
+			if err != nil {
+				return err
+			}
+			if homes[i].noteHome(p); reply.Last >= parts[i].Bounds.Last {
+				return nil
+			}
+			first = reply.Last + 1
+		}
+	})
+	var told []Part
+	for _, h := range homes {
+		told = append(told, h.homes...)
+	}
+	return told, err
 }
 
 // hasHomes reports whether all the positions of some parts are still served by the same copies.
@@ -211,16 +242,12 @@ func (r *Restore) findSamples(ctx context.Context, f *loading, table string) err
 	return nil
 }
 
-// awaitStandbys returns once the standby of every range that took some of the files' rows has them too.
-func (r *Restore) awaitStandbys(ctx context.Context, files []*loading) error {
+// awaitStandbys returns once the standby of every range of some parts has what its home has.
+func (r *Restore) awaitStandbys(ctx context.Context, parts []Part) error {
 	if r.layout.Alone {
 		return nil
 	}
-	var parts []Part
-	for _, f := range files {
-		parts = append(parts, f.homes...)
-	}
-	parts = slices.DeleteFunc(parts, func(p Part) bool {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(p Part) bool {
 		i := indexOf(r.layout.Tables, p.Table)
 		return i >= 0 && r.layout.Tables[i].NoStandby
 	})

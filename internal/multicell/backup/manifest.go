@@ -35,6 +35,9 @@ type Manifest struct {
 	Tables []adminapi.TableSpec `json:"tables"`
 	Files  []File               `json:"files"` // They cover each table, in order.
 
+	// NewestID is the latest date of a request ID whose write the backup may have. Releases up to 8defe093 did not record it.
+	NewestID kv.Timestamp `json:"newest_id,omitempty"`
+
 	hasOwnIDs bool // Known only while the backup is made.
 }
 

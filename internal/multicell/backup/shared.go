@@ -1,7 +1,9 @@
 package backup
 
 import (
-	"github.com/cellstone/cellstone/internal/model/inventory"
+	"maps"
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -10,19 +12,38 @@ import (
 // A backup holds a group of shared tables as it is stored, so that it reads each range once. A table may be shared in the
 // backup and not in the fleet, or the other way round. So a restore finds each row's table, and then where that is stored now.
 
-// destinations gives, for each of a backup's tables, the fleet's table of that name.
-type destinations map[string]adminapi.TableSpec
+// destinations gives, for each of a backup's tables, the fleet's table that takes its rows.
+type destinations struct {
+	tables map[string]adminapi.TableSpec
+	salted map[uint64]string // The backup's shared tables, by sharedtable.Salt.
+}
 
 func (r *Restore) destinationsIn(l Layout) (destinations, error) {
-	to := destinations{}
+	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]string{}}
 	for _, spec := range r.Manifest.Tables {
 		i := indexOf(l.Tables, r.options.nameOf(spec.Name))
 		if i < 0 {
-			return nil, adminapi.Errorf(adminapi.Refused, CodeUnavailable, "the fleet no longer lists table %s", r.options.nameOf(spec.Name))
+			return to, adminapi.Errorf(adminapi.Refused, CodeUnavailable, "the fleet no longer lists table %s", r.options.nameOf(spec.Name))
 		}
-		to[spec.Name] = l.Tables[i]
+		to.tables[spec.Name] = l.Tables[i]
+		if spec.Group != "" {
+			to.salted[saltOf(spec)] = spec.Name
+		}
 	}
 	return to, nil
+}
+
+func saltOf(spec adminapi.TableSpec) uint64 {
+	if spec.Group == "" {
+		return 0
+	}
+	return sharedtable.Salt(spec.Name)
+}
+
+// partsIn returns the parts of a layout that store the tables.
+func (to destinations) partsIn(l Layout) []Part {
+	stored := storedTables(slices.Collect(maps.Values(to.tables)))
+	return slices.DeleteFunc(slices.Clone(l.Parts), func(p Part) bool { return !stored[p.Table] })
 }
 
 // sort returns some rows of a stored table as they are to be stored, by the table that takes them. It leaves out the rows of a
@@ -31,14 +52,18 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
 		if row.IsOwnID() {
-			if spec, listed := to[storedTable]; listed && takesOwnIDs(spec) {
-				sorted[spec.Name] = append(sorted[spec.Name], row)
+			name := storedTable
+			if sharedtable.IsGroup(storedTable) {
+				name = to.salted[row.OwnIDSalt()]
+			}
+			if spec, listed := to.tables[name]; listed {
+				sorted[spec.StoredIn()] = append(sorted[spec.StoredIn()], row.WithOwnIDSalt(saltOf(spec)))
 			}
 			continue
 		}
 		var name string
 		name, row.Key = sharedtable.Unwrap(storedTable, row.Key)
-		spec, listed := to[name]
+		spec, listed := to.tables[name]
 		if spec.Group != "" {
 			row.Key = sharedtable.AppendKey(nil, spec.Name, row.Key)
 		}
@@ -47,13 +72,6 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 		}
 	}
 	return sorted
-}
-
-// takesOwnIDs reports whether a table's records would mean after a restore what they meant before. A record does not name its
-// shared table, and an inventory is repaired to agree with its carts.
-func takesOwnIDs(spec adminapi.TableSpec) bool {
-	_, _, ofInventory := inventory.SplitTableName(spec.Name)
-	return spec.Group == "" && !ofInventory
 }
 
 // tablesIn returns the backup's tables that the fleet already stores in some table.

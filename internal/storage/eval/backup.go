@@ -46,13 +46,14 @@ type Fence struct {
 // A Verb says what a Step does.
 type Verb string
 
-// A backup takes the first five in order, and a restore the last three.
+// A backup takes the first five in order, and a restore the last four.
 const (
 	Look    Verb = "look" // Only report.
 	Mark    Verb = "mark"
 	Await   Verb = "await" // Only report whether the range has passed the cut, as Read does first.
 	Read    Verb = "read"
 	Release Verb = "release"
+	Forget  Verb = "forget"  // Answer that the outcome of any dated ID up to At is unknown, unless the range has its record.
 	Load    Verb = "load"    // Store the rows that come with it, where their keys are absent.
 	Confirm Verb = "confirm" // Only report whether a failover would keep the range's writes up to At.
 	Find    Verb = "find"    // Only report whether any of the rows that come with it is absent, and has not expired.
@@ -89,6 +90,8 @@ type Report struct {
 
 	// Copied is the clock up to which the standby and any incoming copy have reported the range's writes, or zero.
 	Copied kv.Timestamp `json:",omitempty"`
+
+	NewestID kv.Timestamp `json:",omitempty"` // Await: no dated ID that the range has applied is later.
 
 	HasRows bool   `json:",omitempty"` // Look.
 	OwnIDs  bool   `json:",omitempty"` // Read: the range may have some.
@@ -161,7 +164,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	case s.Verb == Mark && s.At > 0:
 		report.Verdict = e.mark(s)
 	case s.Verb == Await:
-		report.Verdict = e.passedCut(s)
+		report.Verdict, report.NewestID = e.passedCut(s), e.newestID()
 	case s.Verb == Confirm:
 		if !e.Copied(min(s.At, meta.Span.Backlog.Last)) {
 			report.Verdict = Lagging
@@ -173,8 +176,10 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		report.OwnIDs = meta.Window.hasOwnIDs()
 	case s.Verb == Find:
 		err = e.findLoaded(rows, bounds, &report)
-	case s.Verb == Load && full:
+	case (s.Verb == Load || s.Verb == Forget) && full:
 		report.Verdict = Full
+	case s.Verb == Forget:
+		e.forgetIDs(s.At, bounds.First)
 	case s.Verb == Load:
 		err = e.load(rows, s, bounds, &report)
 	default:

@@ -1,8 +1,12 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
 
 // A backup holds the lasting records of callers' own IDs, so that a restored fleet answers a repeat of a write that it has. It
@@ -10,6 +14,9 @@ import (
 // a cut has passed notes the range's clock. See journal/6011-own-ids-in-backups.md.
 //
 // In a backup, a record is a row with no key. Its value is the Retry, with its ends as a stream has them.
+//
+// The records of dated IDs would be most of a busy fleet's backup. So it holds only the latest of their dates, and a restored
+// range answers that the outcome of any ID up to that date is unknown.
 
 // IsOwnID reports whether a row of a backup stands for the record of a caller's own ID.
 func (k Keyed) IsOwnID() bool { return len(k.Key) == 0 }
@@ -26,15 +33,58 @@ func parseOwnID(value []byte) (Retry, error) {
 	return retry, nil
 }
 
-// markedForCut returns a lasting record as it must be stored.
-func (e *Evaluator) markedForCut(encoded []byte) []byte {
+// markedForBackups returns a lasting record as it must be stored.
+func (e *Evaluator) markedForBackups(encoded []byte, sharedTable string) []byte {
 	meta := &e.batch.Meta
-	if cut := meta.Span.Cut.At; cut == 0 || meta.Clock <= cut {
+	pastCut := meta.Span.Cut.At != 0 && meta.Clock > meta.Span.Cut.At
+	if !pastCut && sharedTable == "" {
 		return encoded
 	}
 	h, answer := splitRecord(encoded)
-	h.clock = meta.Clock
-	return append(h.append(nil), answer.Rest()...)
+	if h.salt = sharedtable.Salt(sharedTable); pastCut {
+		h.clock = meta.Clock
+	}
+	return append(h.append(make([]byte, 0, len(encoded)+16)), answer.Rest()...)
+}
+
+// OwnIDSalt returns the sharedtable.Salt of the table whose ID a row stands for. Folder format 8 did not record it.
+func (k Keyed) OwnIDSalt() uint64 {
+	retry, _ := parseOwnID(k.Value) // ParseBackedUp has checked it.
+	h, _ := splitRecord(retry.Record)
+	return h.salt
+}
+
+// WithOwnIDSalt returns the row of an ID for a table with some salt. If that is another, the table stores its keys differently, and
+// the fingerprint would not match a repeat. The record then lapses, so that a repeat is answered unknown.
+func (k Keyed) WithOwnIDSalt(salt uint64) Keyed {
+	retry, _ := parseOwnID(k.Value)
+	h, answer := splitRecord(retry.Record)
+	if h.salt == salt {
+		return k
+	}
+	retry.ID.Session ^= h.salt ^ salt
+	h.salt, h.lapses = salt, 1
+	retry.Record = append(h.append(nil), answer.Rest()...)
+	k.Value = AppendRetry(nil, &retry)
+	return k
+}
+
+// newestID returns a date that no dated ID which the range has applied is later than.
+func (e *Evaluator) newestID() kv.Timestamp {
+	w := &e.batch.Meta.Window
+	return max(e.fresh.newest, w.Forgotten, slices.Max(w.Newest[:]))
+}
+
+// forgetIDs has the range treat the dated IDs up to newest as if it had dropped their records.
+func (e *Evaluator) forgetIDs(newest kv.Timestamp, at keyspace.Position) {
+	if newest > e.now.Wall.Add(maxSkew) {
+		newest = e.now.Wall // The backup's clocks were ahead. Such IDs are refused anyway, and honest ones must not be.
+	}
+	if w := &e.batch.Meta.Window; newest > w.Forgotten {
+		w.Forgotten = newest
+		unknown := record{answer: kv.Result{Code: kv.TooOld}}
+		e.keep(Retry{Position: at, ID: kv.RequestID{Born: newest}, Record: unknown.encode()}) // A stream skips an entry with no contents.
+	}
 }
 
 // readOwnIDs returns a page of the records that the range had at a cut. The step's key is a place in the store.

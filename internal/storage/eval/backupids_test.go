@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -132,4 +133,56 @@ func TestADamagedOwnIDIsRefused(t *testing.T) {
 			t.Errorf("the first %d bytes pass for the whole", size)
 		}
 	}
+}
+
+func takeIn(table, id string) kv.Command {
+	cmd := take(id)
+	if table != "" {
+		sharedtable.Rewrite(&cmd, table)
+	}
+	return cmd
+}
+
+func TestARestoredOwnIDIsNotAppliedAgainWhicheverTableTakesIt(t *testing.T) {
+	for _, c := range []struct{ from, to string }{{"orders", "orders"}, {"orders", "copy"}, {"orders", ""}, {"", "orders"}} {
+		source := newRig(t)
+		defer source.close()
+		source.answer(takeIn(c.from, "id"))
+		id := source.backUpAround(1, func() {})[1]
+		if id.OwnIDSalt() != sharedtable.Salt(c.from) {
+			t.Fatalf("the record does not name the table %q", c.from)
+		}
+		r := restoredFrom(t, source, []eval.Keyed{id.WithOwnIDSalt(sharedtable.Salt(c.to))})
+		if again := r.answer(takeIn(c.to, "id")); c.from == c.to {
+			expectStock(t, again, "-1", true)
+		} else if again.Code != kv.TooOld {
+			t.Errorf("from %q to %q, the repeat got %+v", c.from, c.to, again)
+		}
+		expectStock(t, r.answer(takeIn("another", "id")), "-1", false)
+	}
+}
+
+func TestARestoredRangeAppliesNoDatedIDThatItsBackupMayHave(t *testing.T) {
+	source := newRig(t)
+	defer source.close()
+	hasty := take("")
+	hasty.ID = kv.RequestID{Born: source.now.Wall.Add(30 * time.Second), Session: 1, Seq: 1}
+	source.answer(hasty)
+	report, _ := source.step(eval.Step{Verb: eval.Await})
+
+	r := restoredFrom(t, source, nil)
+	r.expect(eval.Done, eval.Step{Verb: eval.Forget, At: report.NewestID})
+	r.catchUp()
+	r.restart(time.Second)
+	if again := r.answer(hasty); again.Code != kv.TooOld {
+		t.Errorf("the retry got %+v", again)
+	}
+	hasty.ID.Born++
+	expectStock(t, r.answer(hasty), "-1", false)
+
+	r = restoredFrom(t, source, nil)
+	r.expect(eval.Done, eval.Step{Verb: eval.Forget, At: r.now.Wall.Add(day)})
+	r.wait(time.Second)
+	hasty.ID.Born = r.now.Wall
+	expectStock(t, r.answer(hasty), "-1", false)
 }

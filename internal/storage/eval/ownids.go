@@ -51,8 +51,8 @@ func (e *Evaluator) hasLapsed(h recordHeader) bool {
 	return h.expires != 0 && cmp.Or(h.lapses, h.expires) <= e.recordDate()
 }
 
-var lapsedID = kv.Failure(kv.TooOld, "this request id was used before an outage or a change of the cell's clocks, so the cell "+
-	"cannot tell a repeat from a new request; nothing was applied now; if the request is new, send it with another id")
+var lapsedID = kv.Failure(kv.TooOld, "this request id was used before an outage, a restore or a change of the cell's clocks, so "+
+	"the cell cannot tell a repeat from a new request; nothing was applied now; if the request is new, send it with another id")
 
 // watch counts time that has passed on this node's monotonic clock.
 func (e *Evaluator) watch(elapsed time.Duration) {

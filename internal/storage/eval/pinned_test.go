@@ -33,7 +33,7 @@ func TestPinnedFormats(t *testing.T) {
 	pinControl(f, "applied", golden.Full[Applied]())
 
 	e := New(nil, keyspace.Whole(1), Meta{}, Limits{}, Time{})
-	e.remember(kv.RequestID{Session: 1}, 2, e.fingerprint(golden.Full[*kv.Command]()), &kv.Result{More: true})
+	e.remember(&kv.Command{ID: kv.RequestID{Session: 1}}, 2, e.fingerprint(golden.Full[*kv.Command]()), &kv.Result{More: true})
 	golden.Sample(f, "retry record", e.batch.Retries[0], golden.Appending(AppendRetry), golden.Reading(ReadRetry))
 }
 

@@ -26,6 +26,7 @@ type recordHeader struct {
 	expires kv.Timestamp // In the range's watched time.
 	lapses  kv.Timestamp // By Evaluator.recordDate. Folder format 8 stored none.
 	clock   kv.Timestamp // The range's, if the record was made after the cut of a running backup. See backupids.go.
+	salt    uint64       // That of its shared table, if the record is a lasting one. A restore finds the table by it.
 	short   bool         // The answer was shortened to fit in maxShortRecord.
 	changed bool         // The write changed a key.
 }
@@ -38,6 +39,7 @@ const (
 	recordChanged
 	recordLapses
 	recordClock
+	recordSalt
 	recordFlags = 1<<iota - 1
 )
 
@@ -45,8 +47,8 @@ const (
 	// maxShortRecord bounds a record that is kept for the whole OwnIDWindow. It has room for about 20 puts or adds.
 	maxShortRecord = 264
 
-	// maxLastingRecord also has room for its clock.
-	maxLastingRecord = maxShortRecord + 8
+	// maxLastingRecord also has room for its clock and its salt.
+	maxLastingRecord = maxShortRecord + 8 + 8
 
 	// recordEndsSize is what the flags and the two ends add to the record of an own ID.
 	recordEndsSize = 1 + 8 + 8
@@ -61,13 +63,16 @@ func (h recordHeader) append(b []byte) []byte {
 		return b
 	}
 	b = codec.AppendUint(b, recordExpires|codec.Flag(h.short, recordShort)|codec.Flag(h.changed, recordChanged)|
-		codec.Flag(h.lapses != 0, recordLapses)|codec.Flag(h.clock != 0, recordClock))
+		codec.Flag(h.lapses != 0, recordLapses)|codec.Flag(h.clock != 0, recordClock)|codec.Flag(h.salt != 0, recordSalt))
 	b = codec.AppendWord(b, uint64(h.expires))
 	if h.lapses != 0 {
 		b = codec.AppendWord(b, uint64(h.lapses))
 	}
 	if h.clock != 0 {
 		b = codec.AppendWord(b, uint64(h.clock))
+	}
+	if h.salt != 0 {
+		b = codec.AppendWord(b, h.salt)
 	}
 	return b
 }
@@ -85,6 +90,9 @@ func splitRecord(encoded []byte) (recordHeader, *codec.Reader) {
 		}
 		if flags&recordClock != 0 {
 			h.clock = kv.Timestamp(r.Word())
+		}
+		if flags&recordSalt != 0 {
+			h.salt = r.Word()
 		}
 	}
 	return h, r

@@ -166,7 +166,8 @@ func (e *Evaluator) checkBirth(id kv.RequestID) (result kv.Result) {
 }
 
 // remember records the result of the write that has just been run.
-func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerprint, result *kv.Result) {
+func (e *Evaluator) remember(cmd *kv.Command, p keyspace.Position, print fingerprint, result *kv.Result) {
+	id := cmd.ID
 	rec := record{recordHeader{print: print, changed: e.changes(result)}, *result}
 	if !rec.changed && valueBytes(result.Items) > maxUnchangedValues {
 		e.shareValues(&rec, p)
@@ -182,7 +183,7 @@ func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerp
 		e.keep(Retry{Position: p, ID: id, Record: encoded})
 		encoded = rec.shortened()
 	}
-	e.keep(Retry{Position: p, ID: id, Record: e.markedForCut(encoded), Lasting: true})
+	e.keep(Retry{Position: p, ID: id, Record: e.markedForBackups(encoded, cmd.SharedTable), Lasting: true})
 }
 
 func (e *Evaluator) keep(retry Retry) {
