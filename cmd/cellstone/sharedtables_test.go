@@ -67,5 +67,8 @@ func TestSharedTablesBehaveAsAnyOthers(t *testing.T) {
 	spare.ok("put", "plain", "neighbor", "--table=neighbor")
 	spare.ok("backup", "restore", dir)
 	expectKeys(spare)
+	spare.ok("put", "plain", tables[1], "--table", tables[1], "--request-id=same").says("this is its first answer")
+	spare.run("put", "plain", "orders", "--table=orders", "--request-id=same").fails(4, "request_id_too_old")
+	spare.ok("put", "plain", "neighbor", "--table=neighbor", "--request-id=same") // Another table's record would refuse it.
 	spare.ok("get", "plain", "--table=neighbor").has(`{"value": "neighbor"}`)
 }
