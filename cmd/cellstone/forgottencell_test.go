@@ -44,6 +44,7 @@ func TestAForgottenCellIsShutOutButNotItsNamesake(t *testing.T) {
 	start(directory, "--cell=directory", "--authority", filepath.Join(disks, "authority"))
 	sh.insist("cell", "init")
 	old := found(lost)
+	sh.insist("table", "create", "default")
 	sh.insist("put", "k", "v")
 	for _, node := range old {
 		node.end(syscall.SIGKILL)

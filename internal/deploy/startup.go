@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ type Startup struct {
 
 // Run founds the cells that never were. It returns once every node is live, placement has settled and every span has its standby.
 //
-// A directory lays the default table out soon after cells stop registering, by their sizes. So it is founded only when all of them are whole.
+// The default table is laid out by the cells' sizes, so the directory is founded only when all of them are whole.
 func (s Startup) Run(ctx context.Context) (adminapi.Status, error) {
 	cells := slices.DeleteFunc(slices.Clone(s.Cells), Cell.isDirectory)
 	directory := s.Cells[len(cells):]
@@ -34,7 +35,7 @@ func (s Startup) Run(ctx context.Context) (adminapi.Status, error) {
 		err = s.Form(ctx, directory...)
 	}
 	finder := adminapi.Finder{Addrs: Addrs(s.Cells...), Token: s.Token}
-	if err == nil && isNew {
+	if err == nil && len(directory) > 0 && (isNew || s.lacksTables(ctx, finder)) {
 		err = s.createDefaultTable(ctx, finder, len(Addrs(cells...)))
 	}
 	if err != nil {
@@ -94,8 +95,17 @@ func (c Cell) allLive(status adminapi.Status) (waitsFor string) {
 	return fmt.Sprintf("waiting for %d of %d nodes, such as %s", len(missing), len(c.Nodes), strings.Join(missing[:min(mostNamed, len(missing))], ", "))
 }
 
-// createDefaultTable asks for the default table as soon as every cell has registered. The
-// directory would make it anyway, but cannot know that no more cells are coming.
+// lacksTables reports whether an earlier run may have been interrupted before it made the default table.
+func (s Startup) lacksTables(ctx context.Context, finder adminapi.Finder) bool {
+	var tables []adminapi.TableSpec
+	err := adminapi.Retry(ctx, s.Progress, func(ctx context.Context) (err error) {
+		tables, err = adminapi.Client{Addr: finder.Addrs[0], Token: s.Token}.Tables(ctx)
+		return err
+	})
+	return err == nil && len(tables) == 0
+}
+
+// createDefaultTable begins the fleet once every cell has registered. A directory that replaces another has by then heard of the old fleet.
 func (s Startup) createDefaultTable(ctx context.Context, finder adminapi.Finder, nodes int) error {
 	registered := func(status adminapi.Status) string {
 		if i := slices.IndexFunc(status.Cells, func(c adminapi.CellStatus) bool { return c.Duty == "" }); i >= 0 {
@@ -108,6 +118,10 @@ func (s Startup) createDefaultTable(ctx context.Context, finder adminapi.Finder,
 	}
 	s.Progress("making the default table")
 	return adminapi.Retry(ctx, s.Progress, func(ctx context.Context) error {
-		return adminapi.Client{Addr: finder.Addrs[0], Token: s.Token}.CreateTable(ctx, adminapi.TableSpec{Name: cell.DefaultTable, Replicas: replicas})
+		err := adminapi.Client{Addr: finder.Addrs[0], Token: s.Token}.CreateTable(ctx, adminapi.TableSpec{Name: cell.DefaultTable, Replicas: replicas})
+		if refusal, ok := errors.AsType[*adminapi.Error](err); ok && refusal.Code == "table_exists" {
+			return nil // The old fleet's has been altered.
+		}
+		return err
 	})
 }

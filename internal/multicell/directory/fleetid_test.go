@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,24 @@ func TestANewDirectoryTakesTheFleetsIDFromItsCells(t *testing.T) {
 	w.run(20 * time.Second)
 	if got := w.current.Map().Fleet; id == "" || got != id {
 		t.Errorf("the fleet was %q, and is now %q", id, got)
+	}
+}
+
+func TestANewDirectoryThatHearsOnlyANewCellBeginsNoOtherFleet(t *testing.T) {
+	w := settledWorld(t, 3)
+	id, old := w.current.Map().Fleet, slices.Clone(w.cells)
+	for _, c := range old {
+		c.cutFromDirectory, c.cutFromCells = true, true
+	}
+	w.restore(actortest.Rows{})
+	w.addCell("south-1", 3)
+	w.run(time.Minute)
+	for _, c := range old {
+		c.cutFromDirectory, c.cutFromCells = false, false
+	}
+	w.mustSettle(10 * time.Minute)
+	if m := w.current.Map(); m.Fleet != id || len(m.Members()) != 4 {
+		t.Errorf("the fleet was %q, and is now %q, of %d cells", id, m.Fleet, len(m.Members()))
 	}
 }
 

@@ -40,7 +40,9 @@ func (d *draft) plan() {
 	if d.now-d.grown < d.pace.Settle {
 		return
 	}
-	_ = d.createTable(defaultTable) // Status says what it waits for.
+	if d.hasBegun() {
+		_ = d.createTable(defaultTable) // Status says what it waits for.
+	}
 	addMissingParts(d)
 	for _, table := range d.Map.Tables {
 		d.balance(table)

@@ -27,6 +27,13 @@ func (d *draft) createTable(table fleet.Table) error {
 	return d.ensureTable(table)
 }
 
+// hasBegun reports whether the directory knows of a fleet. Only an operator makes the first table, which begins one, because a
+// directory that replaces another and hears only new cells sees just what a first one would. See journal/6211-who-begins-a-fleet.md.
+func (d *draft) hasBegun() bool { return len(d.Map.Tables) > 0 }
+
+const notBegun = "no cell that has registered is in a fleet yet; to begin a new one, run `cellstone table create default` once all its cells have; " +
+	"if this directory replaces another, first let the old cells reach it"
+
 // lacksJobs reports whether the table of jobs is due. It follows the default table.
 func (d *draft) lacksJobs() bool {
 	_, due := d.Map.Table(defaultTable.Name)

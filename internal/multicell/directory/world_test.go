@@ -38,6 +38,7 @@ type world struct {
 	leader  *actor.Task
 	current *Directory // Nil while there is none.
 	stored  *fleet.Map // By the last leader.
+	begun   bool       // Some leader has stored a table.
 
 	traffic map[string]int // By cell: the bytes of the directory's calls to it.
 
@@ -79,7 +80,18 @@ func (w *world) elect() {
 	})
 }
 
+// beginFleet is the operator who creates the first table, once cells have stopped registering.
+func (w *world) beginFleet(t *actor.Task) {
+	if d := w.current; d != nil && t.Now()-d.view.grown >= d.cfg.Pace.Settle {
+		_ = d.change(t, func(next *draft) error { return next.createTable(defaultTable) })
+	}
+}
+
+// describeVoters is called as each of the leader's steps begins.
 func (w *world) describeVoters(done func([]Voter)) {
+	if !w.begun {
+		w.leader.Go(w.beginFleet)
+	}
 	done(append([]Voter{{Boot: w.boot}}, w.voters...))
 }
 
@@ -238,6 +250,7 @@ func (w *world) checkOneHome() {
 }
 
 func (w *world) checkMap(m *fleet.Map) {
+	w.begun = w.begun || len(m.Tables) > 0
 	if w.stored = m; w.unchecked {
 		return
 	}

@@ -40,6 +40,9 @@ func startSecureFleet(t *testing.T, authority string, credentialsOf *secureCell)
 		c.start(cfg)
 	}
 	eventually(t, c.at("a").Init)
+	eventually(t, func(ctx context.Context) error {
+		return c.at("a").CreateTable(ctx, adminapi.TableSpec{Name: "default", Replicas: 3})
+	})
 	return c
 }
 
