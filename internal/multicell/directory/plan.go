@@ -26,6 +26,7 @@ func (d *draft) plan() {
 	d.pinShards()
 	d.finishDrops()
 	d.openSharedTables()
+	d.each(d.restoreLagLimit)
 	d.eachIdle(d.removeUnwantedStandby)
 	d.eachIdle(d.sendBack)
 	d.protectInTurn()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -334,5 +335,31 @@ func TestSpansWhoseWritesWaitAreBackfilledFirstAndTheSmallestOfThoseFirst(t *tes
 	})
 	if len(protected) != 4 || protected[0] != "payments" || protected[3] != "history" {
 		t.Errorf("the tables had standbys again in the order %v", protected)
+	}
+}
+
+func TestALagLimitHoldsForASpanThatLostItsStandbyUnderFolderFormat7(t *testing.T) {
+	w := newWorld(1, t.Errorf)
+	defer w.scheduler.Close()
+	w.growTo(2)
+	w.mustSettle(time.Minute)
+	if _, err := perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: "orders", Replicas: 3, LagLimit: 3000}); err != nil {
+		t.Fatal(err)
+	}
+	w.mustSettle(time.Minute)
+	w.loseAndFailOver(t, w.cell("west-1"))
+	w.leader.Go(func(t *actor.Task) {
+		_ = w.current.change(t, func(d *draft) error {
+			for _, s := range d.spans(ofTable("orders")) {
+				s.AwaitsStandby = false
+				d.put(s, "is as that format had it")
+			}
+			return nil
+		})
+	})
+	w.run(10 * time.Second)
+	bare := ledger{Map: w.stored}.spans(func(s fleet.Span) bool { return s.Table == "orders" && s.Standby == nil })
+	if len(bare) != 1 || !bare[0].AwaitsStandby {
+		t.Errorf("the promoted span takes writes beyond its lag limit: %+v", bare)
 	}
 }
