@@ -6,7 +6,7 @@ import (
 )
 
 // A task's token states how many revocations of its job's tokens came before it. A node or a cell that was cut off is given
-// tasks before it hears what it missed, so that count travels with each task.
+// tasks before it hears what it missed, so that count travels with each task, and with each command that starts some.
 
 func (s *Scheduler) revocations(name string) int {
 	if s.config.Revocations == nil {
@@ -36,6 +36,12 @@ func (s *Scheduler) revocationsIn(handoff engine.Handoff) map[string]int {
 
 func (s *Scheduler) learnRevocations(handoff engine.Handoff) {
 	for name, count := range handoff.Revocations {
-		s.revoked[name] = max(s.revoked[name], count)
+		s.noteRevocations(name, count)
+	}
+}
+
+func (s *Scheduler) noteRevocations(name string, count int) {
+	if count > s.revoked[name] {
+		s.revoked[name] = count
 	}
 }

@@ -38,7 +38,7 @@ func (d *Server) jobRoutes() []adminapi.Route {
 			return nil, d.changeJob(ctx, req.Name, scheduler.MethodStop, &stop, &stop.If)
 		}),
 		adminapi.MethodScaleJob.Serve(func(ctx context.Context, req adminapi.ScaleRequest) (adminapi.None, error) {
-			scaling := scheduler.Scaling{ScaleRequest: req, Caller: access.From(ctx).Tables()}
+			scaling := scheduler.Scaling{ScaleRequest: req, Caller: access.From(ctx).Tables(), Revocations: d.cfg.Revocations(req.Name)}
 			return nil, d.changeJob(ctx, req.Name, scheduler.MethodScale, &scaling, &scaling.If)
 		}),
 	}
@@ -83,7 +83,7 @@ func (d *Server) submitJob(ctx context.Context, s submission) (_ adminapi.Accept
 	if err != nil {
 		return adminapi.Acceptance{}, err
 	}
-	checked := scheduler.Submission{SubmitRequest: req, Caller: submitter.Tables()}
+	checked := scheduler.Submission{SubmitRequest: req, Caller: submitter.Tables(), Revocations: d.cfg.Revocations(req.Spec.Name)}
 	return askHome[adminapi.Acceptance](ctx, d, changeTimeout, req.Spec.Name, scheduler.MethodSubmit, checked)
 }
 

@@ -66,6 +66,9 @@ type Config struct {
 	// PinImage returns the reference of a job's image, with its digest.
 	PinImage func(context.Context, job.Spec) (string, error)
 
+	// Revocations returns how often the tokens of a job's tasks have been revoked, as far as the node knows.
+	Revocations func(job string) int
+
 	// Now returns the cell time. Nil for the machine's clock.
 	Now func() time.Time
 
