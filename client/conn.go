@@ -77,7 +77,9 @@ func (c *conn) run(ctx context.Context, n *node, hello wire.Hello) error {
 	if dialed.err != nil {
 		return dialed.err
 	}
-	c.statedTime = dialed.stated
+	if c.statedTime = dialed.stated; dialed.stated.cellTime != 0 {
+		r.ids.clock.lastStated.Store(new(dialed.stated))
+	}
 	c.roundTrip.Store(int64(dialed.took))
 	c.noteHeard()
 	socket := dialed.socket

@@ -124,6 +124,11 @@ func TestACellWhoseClocksJumpExpiresNothingUntilAnOperatorAcceptsThem(t *testing
 		sh.ok("node", "accept-time", "east-1-n1", "--clocks-are-right")
 		return sh.run("get", "hold").exit == 1
 	})
+
+	// This machine is now a day behind the cell, whose time alone says whether an imported row has expired.
+	row := "key,value,expires\n{hold}/order,old," + time.Now().Add(time.Hour).Format(time.RFC3339)
+	sh.withStdin(row).ok("import", "-", "--format=csv").has(`{"rows": 0, "expired": 1}`)
+	sh.ok("get", "{hold}/order").has(`{"value": "x"}`)
 }
 
 // The directory is down, so only the other cell can tell that the step is false.

@@ -41,11 +41,16 @@ func (t Transfer) Import(ctx context.Context, rows iter.Seq2[rowfile.Row, error]
 }
 
 func (im *importer) send(rows iter.Seq2[rowfile.Row, error]) error {
+	knowsTime := false
 	turn, sent := max(im.Rate/turnsPerSecond, 1), 0
 	pace := rate.NewLimiter(rate.Limit(im.Rate), 4*turn)
 	for row, err := range rows {
 		if err == nil && sent%turn == 0 {
 			err = pace.WaitN(im.ctx, turn)
+		}
+		if err == nil && !row.Expires.IsZero() && !knowsTime { // The client learns the fleet's time as it connects.
+			knowsTime = true
+			_, _ = im.Table.Get(im.ctx, row.Key) // The write reports any failure, with its line.
 		}
 		if err == nil {
 			err = im.window.enter(row)
@@ -67,8 +72,8 @@ func (im *importer) send(rows iter.Seq2[rowfile.Row, error]) error {
 func (im *importer) put(row rowfile.Row) {
 	began, condition := time.Now(), im.condition
 
-	// A row that has expired must not remove a live key. It is still sent, since this machine's clock may be ahead.
-	looksExpired := !row.Expires.IsZero() && !row.Expires.After(began)
+	// A row that has expired must not remove a live key. It is still sent, since its home may be a little behind.
+	looksExpired := !row.Expires.IsZero() && !row.Expires.After(im.Table.Now())
 	if looksExpired {
 		condition = client.IfAbsent()
 	}
