@@ -38,6 +38,12 @@ No ttl is set meanwhile, so a key loses at most a tenth of its ttl. Clocks that 
 | Follow at once, and let the ranges catch up at 10% | A fleet would refuse ttls for minutes, and then expire them early, although the other cells know better. |
 | Never move a range's time, and refuse each older key for the length of the step | It needs no operator and refuses least. But each range would keep a list of steps, and convert every expiry by it, in streams and backups too. Not built. |
 
+## What went wrong
+
+- All the wall clocks of a cell that held a step off counted as wrong, one after another, so leaders moved. A clock that agrees with the held time is now fit to lead. Two stories showed it.
+- I first had a cell refuse ttls once it was 2 s *behind* the others, since what it dates then expires early when its clocks are put right. `TestStoryVersionsRiseThoughTheNewHomesClocksAreBehind` failed:
+  after a failover to a cell that was 45 s behind, every order with a ttl was refused. That limit stays at a minute. To date such keys by the other cells' time would make them late instead, for as long as the clocks stay behind.
+
 ## What cannot be known
 
 - **Every party starts ahead.** Take a fleet, or a lone cell, that is stopped for a day, and one that is stopped for a minute while all its clocks gain a day. Their disks, clocks and messages are the same.
@@ -46,7 +52,6 @@ No ttl is set meanwhile, so a key loses at most a tenth of its ttl. Clocks that 
 
 ## Cost
 
-- A cell whose clocks are over 2 s behind the other cells' refuses to set ttls. It used to take a minute.
 - After any cold start, and no longer only one of over a minute, calls that depend on a ttl wait for the other cells. That is a round trip if any is running, and otherwise a second or two after the last is up.
 
 ## Tests that changed
@@ -57,5 +62,6 @@ No ttl is set meanwhile, so a key loses at most a tenth of its ttl. Clocks that 
 
 ## What remains
 
+- A cell that is under a minute behind the others dates keys that much early, unless the range had been running. Its ranges could take the others' time as a lead, but a standby gives up its lead, so that needs a design.
 - Most of a lone cell's nodes can restart ahead and agree before they hear a survivor that is cut off. The survivor then follows them.
 - Some stories of restores start a cell up to a minute ahead, only so that it is not behind. The other cells now put it right.

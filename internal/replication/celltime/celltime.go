@@ -135,9 +135,10 @@ func (c *Clock) HasHeard(node cell.NodeID) bool { return c.links[node] != nil }
 // caller must ask at least once for each heartbeat.
 //
 // It first lets every vote be renewed. If all the clocks of a cell step together, each looks wrong until its peers'
-// next heartbeats arrive, and no leader should move for that. The wait is safe, since the wall clock dates nothing.
+// next heartbeats arrive, and no leader should move for that, nor while the step is held off. That is safe, since the wall clock
+// dates nothing.
 func (c *Clock) WallIsWrong(now Reading) bool {
-	if now.Wall.Sub(c.Now(now)).Abs() <= MaxLeaderOffset {
+	if now.Wall.Sub(c.Now(now)).Abs() <= MaxLeaderOffset || now.origin().Sub(c.trust.held).Abs() <= MaxLeaderOffset {
 		c.wallWasRight = now.Mono
 	}
 	return now.Mono-c.wallWasRight > c.config.Lifetime

@@ -51,7 +51,7 @@ type trust struct {
 	verdict verdict       // On the held time.
 	drifted time.Duration // What drift could have gained while that was unsettled.
 
-	fleet    kv.Timestamp // That of the other cells, if they agree on a later one than this node's.
+	fleet    kv.Timestamp // That of the other cells, if they agree on one that is over maxBehind later than this node's.
 	disputed bool         // The time is Unconfirmed because the other cells that answer could not settle it.
 }
 

@@ -14,6 +14,9 @@ import (
 // startPatience is how long a node that starts waits for silent cells before it reports that as a dispute.
 const startPatience = 30 * time.Second
 
+// maxBehind is how far a cell may be behind the others and still set ttls. It must go on taking orders after a failover.
+const maxBehind = time.Minute
+
 // A Testimony is the time of another cell, or of the directory.
 type Testimony struct {
 	Time kv.Timestamp `json:"time"`
@@ -94,7 +97,9 @@ func (c *Clock) Judge(round Round) {
 		c.setOrigin(best)
 		t.standing, verdict = Witnessed, refuted
 	case best > own:
-		t.standing, t.fleet = Accepted, best
+		if t.standing = Accepted; best.Sub(own) > maxBehind {
+			t.fleet = best
+		}
 	case t.standing == Unconfirmed:
 		c.agreed.Store(true)
 		c.setOrigin(best)
