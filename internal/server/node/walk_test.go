@@ -232,6 +232,7 @@ var samples = map[protoreflect.Name]struct {
 	"NewCartId": {`{}`, false},
 	"GetCart":   {`{"id": "ID"}`, false},
 	"GetStock":  {`{"item": "mug"}`, false},
+	"GetKey":    {`{"customer": "81", "cell": "east-1", "key": "k"}`, false},
 	"Hold":      {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
 	"Place":     {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
 	"Cancel":    {`{"id": "ID"}`, true},
