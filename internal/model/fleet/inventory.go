@@ -131,12 +131,15 @@ type ShardSalvageRequest struct {
 
 // A ShardSalvagePage has some of those writes, the oldest first. Together the pages have them all, and no others.
 type ShardSalvagePage struct {
-	Writes []DroppedWrite `json:"writes"`
-	Next   []byte         `json:"next,omitempty"`
+	Writes []byte `json:"-"` // See inventory.AppendDroppedWrite.
+	Next   []byte `json:"next,omitempty"`
 
 	Torn bool          `json:"torn,omitempty"`    // It ends within an entry.
 	Left time.Duration `json:"left_ns,omitempty"` // For how long the old home went on writing after these.
 }
+
+// Bulk makes the page an actor.BulkyReply.
+func (p *ShardSalvagePage) Bulk() *[]byte { return &p.Writes }
 
 // SpanAt finds the span that holds a position of a table.
 func (m *Map) SpanAt(table string, p keyspace.Position) (Span, bool) {

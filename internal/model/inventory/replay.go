@@ -19,6 +19,20 @@ type DroppedWrite struct {
 	Expires    kv.Timestamp // Of a customer's key.
 }
 
+// AppendDroppedWrite adds a write to those of a page, as they travel.
+func AppendDroppedWrite(b []byte, w DroppedWrite) []byte {
+	return codec.AppendInt(codec.AppendBool(codec.AppendBytes(codec.AppendBytes(b, w.Key), w.Value), w.Deleted), w.Expires)
+}
+
+// ParseDroppedWrites decodes those. They alias b.
+func ParseDroppedWrites(b []byte) (writes []DroppedWrite, _ error) {
+	r := codec.NewReader(b)
+	for r.More() {
+		writes = append(writes, DroppedWrite{Key: r.Bytes(), Value: r.Bytes(), Deleted: r.Bool(), Expires: kv.Timestamp(r.Int())})
+	}
+	return writes, r.Finish()
+}
+
 // A DroppedPage has some dropped writes, oldest first. It may include other shards'.
 type DroppedPage struct {
 	Writes []DroppedWrite
@@ -87,7 +101,7 @@ func (r reopening) replay(settled int64, stillSettled kv.Op, row kv.Item) (kv.It
 // writePage writes what is left of the page that a mark is in. Each write moves the mark on, and fails if another caller has.
 func (c call) writePage(shard Shard, page DroppedPage, stillSettled kv.Op, row kv.Item) (kv.Item, error) {
 	mark, err := replayMarkIn(row)
-	all := batches(shard.replayOps(page.Writes), func(op kv.Op) int { return len(op.Value) })
+	all := batches(shard.replayOps(page.Writes), func(op kv.Op) int { return len(op.Value) / 2 }) // It carries each value only once.
 	isLast := len(page.Next) == 0
 	if len(all) == 0 && !isLast {
 		all = append(all, nil)

@@ -47,12 +47,10 @@ func (s *keptShard) reopen(d TaskDriver, placed fleet.PlacedShard) error {
 		if err != nil {
 			return dropped, err
 		}
-		replayed, s.holdsUp, s.replayLeft = max(0, replayed)+len(page.Writes), nil, page.Left
-		for _, w := range page.Writes {
-			dropped.Writes = append(dropped.Writes, inventory.DroppedWrite{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Expires: w.Expires})
-		}
-		dropped.Next, dropped.Torn = page.Next, page.Torn
-		return dropped, nil
+		dropped = inventory.DroppedPage{Next: page.Next, Torn: page.Torn}
+		dropped.Writes, err = inventory.ParseDroppedWrites(page.Writes)
+		replayed, s.holdsUp, s.replayLeft = max(0, replayed)+len(dropped.Writes), nil, page.Left
+		return dropped, err
 	}
 	if err := s.protocol.Reopen(d, s.Shard, uint64(placed.Span.LossEpoch), wholeSince, fetch); err != nil {
 		return err

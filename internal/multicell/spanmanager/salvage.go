@@ -115,7 +115,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	if w.Unchecked != 0 {
 		w.RetiredCopy = w.Checked(0) // It may turn out to be ahead.
 	}
-	answer, uncertain, err := e.readRetired(t, w, cursor.Place, 0)
+	answer, _, uncertain, err := e.readRetired(t, w, cursor.Place, 0)
 	if err != nil {
 		return page, err
 	}
@@ -155,13 +155,15 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 }
 
 // readRetired reads a page from the first range of a retired part. It reports whether that may list writes that were kept.
-func (e *Manager) readRetired(t *actor.Task, w retiredPart, place []byte, pageSize int) (answer eval.Salvaged, uncertain bool, _ error) {
+// With a pageSize, the writes are packed; see eval.Salvage.
+func (e *Manager) readRetired(t *actor.Task, w retiredPart, place []byte, pageSize int) (answer eval.Salvaged, packed []byte, uncertain bool, _ error) {
 	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: place, NewHome: w.NewHome.Table, StreamedTo: w.StreamedTo}
 	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.Doubted || w.newHomeMayLackEarlierEpochs()
 	req.Marks, req.PageSize = marksWithin(e.marks.all, w.bounds), pageSize
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
-	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
-		return answer, false, w.errNotRetired()
+	packed, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer)
+	if err != nil || !answer.Retired {
+		return answer, nil, false, w.errNotRetired()
 	}
-	return answer, !w.CutKnown || w.Uncertain || w.Ahead || req.Whole || answer.Uncertain, nil
+	return answer, packed, !w.CutKnown || w.Uncertain || w.Ahead || req.Whole || answer.Uncertain, nil
 }

@@ -89,6 +89,11 @@ func MethodOf(cmd *kv.Command) string {
 	return string(name)
 }
 
+// A BulkyReply has bytes that travel after its JSON, which would be slow to carry them. A Method must return it by pointer.
+type BulkyReply interface{ Bulk() *[]byte }
+
+const bulkSeparator = '\n' // It is in no JSON that encode makes.
+
 // ParseReply decodes the result of a CallCommand.
 func ParseReply(to Address, result kv.Result, reply any) error {
 	if result.Code != kv.OK || len(result.Items) != 1 {
@@ -98,8 +103,12 @@ func ParseReply(to Address, result kv.Result, reply any) error {
 		}
 		return adminapi.Errorf(kind, CodeUnreachable, "%s did not answer: %v", to.Cell, result.Code)
 	}
+	text := result.Items[0].Value
+	if bulky, ok := reply.(BulkyReply); ok {
+		text, *bulky.Bulk(), _ = bytes.Cut(text, []byte{bulkSeparator})
+	}
 	var r response[json.RawMessage]
-	err := json.Unmarshal(result.Items[0].Value, &r)
+	err := json.Unmarshal(text, &r)
 	if err == nil && r.Error != nil {
 		return r.Error
 	}
@@ -139,7 +148,11 @@ func (ms Methods) Serve(t *Task, cmd *kv.Command) kv.Result {
 	} else if err != nil {
 		r = response[any]{Error: adminapi.Errorf(adminapi.Unknown, "interrupted", "%v", err)}
 	}
-	return kv.Result{Items: []kv.Item{{Value: encode(r)}}}
+	value := encode(r)
+	if bulky, ok := r.Body.(BulkyReply); ok {
+		value = append(append(value, bulkSeparator), *bulky.Bulk()...)
+	}
+	return kv.Result{Items: []kv.Item{{Value: value}}}
 }
 
 func encode(v any) []byte {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -28,7 +30,9 @@ type Salvage struct {
 
 	Marks []fleet.Mark `json:"Marks,omitempty"` // Of the range as a home.
 
-	PageSize int `json:"PageSize,omitempty"` // For the backlog, if it is more than usual.
+	// PageSize, unless it is zero, asks for the backlog in pages of about that size, for a shard's replay. Their writes
+	// come with the answer, and not in it; see inventory.AppendDroppedWrite.
+	PageSize int `json:"PageSize,omitempty"`
 }
 
 // Salvaged answers a Salvage. Its writes lack their table's name and epoch.
@@ -46,8 +50,9 @@ type Salvaged struct {
 
 	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the new home has, and kept no record of that.
 
-	Torn bool         `json:",omitempty"` // The page ends within an entry of the backlog.
-	Last kv.Timestamp `json:",omitempty"` // The backlog's newest entry, if the page is from there and another follows.
+	// These are for a page of the backlog.
+	Torn bool          `json:",omitempty"` // It ends within an entry.
+	Left time.Duration `json:",omitempty"` // For how long the range went on writing after it.
 }
 
 // A place starts with what is being read.
@@ -188,7 +193,7 @@ func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fl
 // salvageBacklog lists a page of the changes in the entries after a clock, leaving out those of the first entry that
 // have been listed. A page may end within an entry, because as JSON a whole entry can be larger than a frame.
 func (e *Evaluator) salvageBacklog(answer *Salvaged, s Salvage, after kv.Timestamp, listed int) error {
-	size, limit, last := 0, max(salvagePage, s.PageSize), e.batch.Meta.Span.Backlog.Last
+	size, limit, last := 0, cmp.Or(s.PageSize, salvagePage), e.batch.Meta.Span.Backlog.Last
 	for entry, err := range e.view.reader.Backlog(e.bounds, after) {
 		var effects Effects
 		if err == nil {
@@ -199,7 +204,7 @@ func (e *Evaluator) salvageBacklog(answer *Salvaged, s Salvage, after kv.Timesta
 		}
 		for ; listed < len(effects.Changes); listed++ {
 			if size >= limit {
-				answer.Place, answer.Torn, answer.Last = backlogPlace(after, listed), listed > 0, last
+				answer.Place, answer.Torn, answer.Left = backlogPlace(after, listed), listed > 0, last.Sub(after)
 				return nil
 			}
 			c := effects.Changes[listed]
@@ -211,11 +216,20 @@ func (e *Evaluator) salvageBacklog(answer *Salvaged, s Salvage, after kv.Timesta
 
 		// Dedup records and kept rows are not listed, but they take time to read.
 		if size += len(entry); size >= limit-s.PageSize/4 { // A large page leaves room, so that it seldom ends within an entry.
-			answer.Place, answer.Last = backlogPlace(after, 0), last
+			answer.Place, answer.Left = backlogPlace(after, 0), last.Sub(after)
 			return nil
 		}
 	}
 	return nil
+}
+
+// pack takes the writes out of a page for a shard's replay.
+func (s *Salvaged) pack() (writes []byte) {
+	for _, w := range s.Writes {
+		writes = inventory.AppendDroppedWrite(writes, inventory.DroppedWrite{Key: w.Key, Value: w.Value, Deleted: w.Deleted, Expires: w.Expires})
+	}
+	s.Writes = nil
+	return writes
 }
 
 // lastingDeletes returns those of some writes that deleted a key which still has no row, and that the delete log has not listed.
