@@ -107,8 +107,8 @@ func (r *recorder) startVouchers() {
 	}
 }
 
-// writeVoucher leaves the stock as it is, so that the guard cannot fail.
+// writeVoucher adds to the stock, so that the guard cannot fail.
 func (r *recorder) writeVoucher(k int, v history.Voucher) {
-	c := history.Call{Kind: history.Write, Key: k, ID: r.ids.Add(1), Voucher: v}
+	c := history.Call{Kind: history.Write, Key: k, ID: r.ids.Add(1), Arg: 1, Voucher: v}
 	r.persist(r.anyOf(history.Go, history.Go, history.JSON, history.GRPC), c, r.opsOf(c), fillLedger)
 }
