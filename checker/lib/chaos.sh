@@ -23,7 +23,10 @@ choose_fault() {
 		"restart directory-${regions[i]}" "kill directory" "disk $node --sync-delay 500ms" "disk $node --full" "disk $node --hang" "slow $node" "stop $node"
 }
 # chaos [COMMAND...] makes random faults in three cells of four nodes, around failovers, drains and a backup. The command follows each heal.
+# With CAUTIOUS=1 the operator accepts no unknown loss.
 chaos() {
+	local risk=(--accept-unknown-loss)
+	[ -z "${CAUTIOUS:-}" ] || risk=()
 	for ((end = SECONDS + ${LENGTH:-150}; SECONDS < end; )); do
 		cells_may_stop
 		for _ in 1 2 3; do choose_fault; cs dev $picked; nap 4; done
@@ -36,7 +39,7 @@ chaos() {
 			((RANDOM % 2)) && cs dev cut $victim
 			after=$((RANDOM % 8))
 			(sleep $after; cs dev $picked) &
-			cs cell failover $victim --max-loss 10m --accept-unknown-loss --json --timeout 20s
+			cs cell failover $victim --max-loss 10m "${risk[@]}" --json --timeout 20s
 			failed=1
 			wait $!
 			nap 6

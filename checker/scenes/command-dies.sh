@@ -1,8 +1,8 @@
 # The node that serves a failover or a failback dies or freezes in mid command.
 up --nodes 3 --batch 0 "${lean[@]}" "${quick[@]}"
 record
-# taker prints the node that took the latest command.
-taker() { ask '[.events[] | select(.action | test("fail"))] | max_by(.time).node' events --addr "$(addrs west-1 north-1)"; }
+# taker prints the node that took the latest command. The directory logs each promotion under its own name.
+taker() { ask '[.events[] | select(.node != "directory" and (.action | test("fail")))] | max_by(.time).node' events --addr "$(addrs west-1 north-1)"; }
 for fault in kill pause; do
 	cs dev cut east-1; sleep 2
 	pick directory-{east,west,north}

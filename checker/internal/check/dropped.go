@@ -82,7 +82,7 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 		cut.dropped = append(cut.dropped, d.Call)
 		// No rule can keep a write at a standby whose disks are put back to before it. It must still be stated and listed.
 		restored := c.setbackOf(cut.stream.Standby, d.Begin, copiedBy) != nil
-		waited := d.Wait || c.Waits && c.Keep == 0
+		waited := d.Wait || c.TableWaits()
 		if !c.expect("dropped-safe", !waited && d.End >= safe.Begin-safe.Lag && d.End >= cut.vouched || restored) {
 			c.fail("dropped-safe", "%v; status had vouched for all up to %v, and an acknowledgment was %v", d.Call, cut.vouched, safe)
 		}

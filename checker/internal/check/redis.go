@@ -16,7 +16,7 @@ func (c *checker) checkRedis(l *ledger, failovers []*failover) {
 			continue
 		}
 		if call.Door == history.Redis {
-			droppable := mayDrop(failovers, call.Begin, call.End)
+			droppable := mayDrop(failovers, call.Begin, call.End) && !(c.TableWaits() && call.Kind == history.RedisWrite)
 			if droppable && place[call.ID] == 0 {
 				continue
 			}

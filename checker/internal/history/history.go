@@ -49,3 +49,6 @@ type History struct {
 	Consumers  []*Consumer
 	Probes     []Probe
 }
+
+// TableWaits reports whether every write to the table waits for a second cell.
+func (h *History) TableWaits() bool { return h.Waits && h.Keep == 0 }

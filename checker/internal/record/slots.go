@@ -300,7 +300,8 @@ func (o *owner) scan() {
 
 // keep records steps, and replaces each slot that may yet be changed by one of them.
 func (o *owner) keep(steps []history.Step) {
-	for _, s := range steps {
+	for j, s := range steps {
+		steps[j].Wait = s.Wait || o.h.TableWaits() && (s.Op == "put" || s.Op == "add")
 		if i := slices.Index(o.slots, s.Slot); i >= 0 && s.Outcome == history.Unknown && s.Op != "get" {
 			o.slots[i] = o.newSlot(o.kinds[s.Slot])
 		}
