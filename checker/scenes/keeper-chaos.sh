@@ -2,5 +2,5 @@
 up --nodes 4 --domains 4 --batch 1 "${busy[@]}"
 if ((SEED / 2 % 2)); then policy=--wait-remote waits=true; else policy=--keeper waits=false; fi
 must table create payments $policy; heal; needs_keepers
-record -table payments -waits=$waits -rate 200 -size 256 -large 0
+record -table payments -keeper -waits=$waits -rate 200 -size 256 -large 0
 CAUTIOUS=1 NO_BACKUP=1 chaos

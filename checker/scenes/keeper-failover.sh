@@ -2,7 +2,7 @@
 # The keeper's cell is up, or away at first, or crashes in mid failover. No acknowledged write may go, and the salvage may list none.
 up --nodes 3 --batch 0 "${lean[@]}" "${quick[@]}"
 must table create payments --wait-remote; heal; needs_keepers
-record -table payments -waits -rate 200 -size 512 -large 0
+record -table payments -keeper -waits -rate 200 -size 512 -large 0
 shuffle up away crashes
 for keeper_is in $shuffled; do
 	shuffle west-1 north-1; read -r standby keeper <<<"$shuffled"

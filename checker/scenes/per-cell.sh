@@ -1,7 +1,7 @@
 # One cell's part of a per-cell table, whose writes all wait for the standby, is failed over and back. Then a cell is added.
 up --nodes 3 --batch 0 "${lean[@]}" "${quick[@]}"
 must table create profiles --per-cell --wait-remote; heal
-record -table profiles@east-1 -waits -rate 150 -large 0
+record -table profiles@east-1 -waits -keeper -rate 150 -large 0
 standby=$(ask '[.spans[] | select(.table == "profiles@east-1").standby][0]' spans)
 serving write all 7
 cs dev link east-1 "$standby" --delay 100ms --rate 1mbit; sleep 3; nap 3

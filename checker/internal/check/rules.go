@@ -36,7 +36,7 @@ var rules = [][2]string{
 	{"dropped-hole", "P8 what a failover keeps of a stream is a prefix"},
 	{"figures", "P8 the command, its repeats, status and the event log give the same figures, within --max-loss"},
 	{"salvage", "P8 salvage lists every dropped write, and no kept one"},
-	{"salvage-extra", "P8 salvage lists no delete that nobody made"},
+	{"salvage-extra", "P8 salvage lists no delete or key that nobody made"},
 	{"salvage-deletes", "P8 whatever overflowed, it lists each dropped delete, and the value and expiry of a key that has since gone"},
 	{"back-safe", "P21 a home that goes back loses nothing that its standby had, unless the operator asks for the older copy"},
 	{"back-told", "P8 a write that is gone with no failover is in a span that the adoption named, or else status reported the loss"},

@@ -54,6 +54,11 @@ func (c *checker) checkSalvage(all []*ledger, f *failover) {
 		return
 	}
 	c.fact("salvage of %s: %d writes, partial=%t", f.Cell, len(s.Writes), s.Partial)
+	for _, w := range s.Writes {
+		if !c.expect("salvage-extra", w.Key != "") {
+			c.fail("salvage-extra", "it lists a write with no key: %+v", w)
+		}
+	}
 	listed, mayListKept := s.byKey(), s.Uncertain && len(c.setbacks) > 0
 	if !s.Partial && !mayListKept {
 		c.checkSalvagedSlots(listed, f)

@@ -69,7 +69,7 @@ func (r *recorder) watchExpiries() {
 				wait: true, limit: history.Timeout})
 			s.End, s.Outcome, s.Code, s.Epoch = history.Now()+1, res.outcome, res.code, res.Epoch
 			steps := []history.Step{s}
-			if s.Outcome == history.OK {
+			if s.Outcome == history.OK && r.awaitStandby(o.key(s.Slot), res.Version) == nil {
 				steps = append(append(steps, r.readSlot(s.Slot, "home")), r.readStandby(s.Slot, history.Second)...)
 			}
 			r.mu.Lock()

@@ -256,8 +256,21 @@ func (r *recorder) barrier(tag string) string {
 		if res.outcome != history.OK {
 			return fmt.Errorf("%s %s", res.outcome, res.code)
 		}
-		return nil
+		return r.awaitStandby(tag+"end", res.Version)
 	})
+}
+
+// awaitStandby follows a write that waited. If a keeper may have confirmed it, this gives the standby 10 s to show that it has it too.
+func (r *recorder) awaitStandby(key string, version client.Version) error {
+	if !r.keeper {
+		return nil
+	}
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if res := viaGo(r.tables[0], request{ops: []op{{kind: "get", key: key}}, remote: true, limit: history.Timeout}); res.Watermark >= version {
+			return nil
+		}
+	}
+	return errors.New("the standby does not catch up")
 }
 
 // finishLedger shows that a ledger takes a write, and reads it from its home and from its standby.

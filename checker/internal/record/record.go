@@ -32,6 +32,7 @@ type options struct {
 	waitFor                     time.Duration
 	rewait                      bool
 	flood                       int
+	keeper                      bool
 	customers                   bool
 	slots, vouchers, feed, jobs bool
 	checkout                    int
@@ -101,6 +102,7 @@ func (r *recorder) parseFlags(args []string) {
 	fs.BoolVar(&r.vouchers, "vouchers", false, "also put keys that are soon deleted, or expire")
 	fs.BoolVar(&r.feed, "feed", false, "also follow the table's change feed")
 	fs.BoolVar(&r.h.Waits, "waits", false, "the table, or with -carts the inventory, was made with --wait-remote")
+	fs.BoolVar(&r.keeper, "keeper", false, "the table has keepers, so a write that waited may not have reached its standby")
 	fs.BoolVar(&r.customers, "customers", false, "with -carts, orders also count themselves in a customer's key")
 	fs.BoolVar(&r.jobs, "jobs", false, "also run jobs")
 	fs.IntVar(&r.checkout, "checkout", 0, "with -jobs, also run a service of this many tasks that each need a whole checkout node")
