@@ -73,7 +73,7 @@ func (c *checker) checkCalls() (byLedger [][]*history.Call, byRegister map[int][
 	for i := range c.Calls {
 		call := &c.Calls[i]
 		reads := call.Kind == history.Read || call.Kind == history.Remote || call.Kind == history.Get
-		if !c.expect("invalid", call.Outcome != history.Invalid && !(reads && call.Door == history.Go && call.Outcome == history.Unknown)) {
+		if !c.expect("invalid", call.Outcome != history.Invalid && !(reads && call.Protocol == history.Go && call.Outcome == history.Unknown)) {
 			c.fail("invalid", "%v", call)
 		}
 		excused := c.Skewed && (call.Client == history.Roaming-1 || call.IDFrom == "auto") || call.End > wrongFrom && c.mayMeetWrongTime(call)
@@ -83,7 +83,7 @@ func (c *checker) checkCalls() (byLedger [][]*history.Call, byRegister map[int][
 		if call.Kind == history.Remote && call.Arg > 0 && call.Answered() && !c.expect("max-lag", call.Lag >= 0 && int64(call.Lag) <= call.Arg) {
 			c.fail("max-lag", "%v", call)
 		}
-		if call.Kind == history.Write || call.Kind == history.Read || call.Kind == history.Remote || call.Door == history.Redis {
+		if call.Kind == history.Write || call.Kind == history.Read || call.Kind == history.Remote || call.Protocol == history.Redis {
 			byLedger[call.Key] = append(byLedger[call.Key], call)
 		} else {
 			byRegister[call.Key] = append(byRegister[call.Key], call)

@@ -64,7 +64,7 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 		if a.Lag >= 0 && a.Begin-a.Lag > safe.Begin-safe.Lag {
 			safe = a
 		}
-		if b := cut.lastKept[a.Client]; l.kept(a) && a.Door == history.Go && !a.Duplicate && (b == nil || a.Begin > b.Begin) {
+		if b := cut.lastKept[a.Client]; l.kept(a) && a.Protocol == history.Go && !a.Duplicate && (b == nil || a.Begin > b.Begin) {
 			cut.lastKept[a.Client] = a
 		}
 	}

@@ -307,8 +307,8 @@ var faults = map[string]func(*history.History){
 			}
 		}
 	},
-	"doors": func(h *history.History) { // One node's doors fail.
-		n := note(h, "SERVING=doors")
+	"gateways": func(h *history.History) { // One node fails as a gateway.
+		n := note(h, "SERVING=gateways")
 		for i := range h.Calls {
 			if c := &h.Calls[i]; c.Node == h.Nodes[0].Name && c.End > n.Begin && c.End < n.End {
 				c.Outcome, c.Code = history.Unknown, "timeout"
@@ -329,7 +329,7 @@ var faults = map[string]func(*history.History){
 			func(in history.Instance) bool { return in.First < n.Begin && in.Last > n.End })].Last = n.Begin + history.Second
 	},
 	"false-calm": func(h *history.History) { // One ledger fails while the fleet is settled.
-		n := note(h, "SERVING=doors")
+		n := note(h, "SERVING=gateways")
 		for i := range h.Calls {
 			if c := &h.Calls[i]; c.Key == 50 && c.End > n.Begin-5*history.Second && c.End < n.End+5*history.Second {
 				c.Outcome = history.Unknown
@@ -342,7 +342,7 @@ var faults = map[string]func(*history.History){
 		h.Notes[slices.IndexFunc(h.Notes, func(n history.Note) bool { return strings.Contains(n.Command, "dev up") })].Exit = 4
 	},
 	"timeout": func(h *history.History) {
-		find(h, func(c *history.Call) bool { return c.Door == history.Go }).Begin -= 5 * history.Second
+		find(h, func(c *history.Call) bool { return c.Protocol == history.Go }).Begin -= 5 * history.Second
 	},
 	"redis-timeout": func(h *history.History) { find(h, is(history.RedisRead)).Begin -= 5 * history.Second },
 	"false-alarm": func(h *history.History) {

@@ -119,11 +119,11 @@ func (c *checker) checkTimeouts() {
 	for i := range c.Calls {
 		call := &c.Calls[i]
 		rule, late := "timeout", call.End-call.Begin-call.Limit
-		if call.Door == history.Redis {
+		if call.Protocol == history.Redis {
 			rule = "redis-timeout"
 		}
 		if !c.expect(rule, late <= 2*history.Second ||
-			call.Door != history.Go && c.suffered(call.Node, call.Begin, call.End, "dev pause", "dev slow", "power-cut", "fault: frozen")) {
+			call.Protocol != history.Go && c.suffered(call.Node, call.Begin, call.End, "dev pause", "dev slow", "power-cut", "fault: frozen")) {
 			c.late(rule, call.Begin, call.End, "%v had %.1fs", call, call.Limit.Seconds())
 		}
 	}

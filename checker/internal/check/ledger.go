@@ -74,7 +74,7 @@ func (c *checker) checkLedger(key int, calls []*history.Call, failovers []*failo
 	if c.checkBooks(l); l.balanced {
 		c.checkRedis(l, c.withSetbacks(failovers))
 	}
-	l.calls = slices.DeleteFunc(slices.Clone(calls), func(call *history.Call) bool { return call.Door == history.Redis })
+	l.calls = slices.DeleteFunc(slices.Clone(calls), func(call *history.Call) bool { return call.Protocol == history.Redis })
 	differed := c.checkRetries(l, failovers)
 	var atHome []*history.Call
 	for _, call := range l.calls {
@@ -95,7 +95,7 @@ func (c *checker) checkLedger(key int, calls []*history.Call, failovers []*failo
 
 func (c *checker) findHomes(l *ledger) {
 	for _, call := range l.calls {
-		if !call.Answered() || call.Kind == history.Remote || call.Door == history.Redis {
+		if !call.Answered() || call.Kind == history.Remote || call.Protocol == history.Redis {
 			continue
 		}
 		if l.homes[call.Epoch] == "" {

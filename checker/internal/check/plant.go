@@ -99,7 +99,7 @@ func calledOK(h *history.History, c *history.Call) bool {
 // rewind makes a read return what one of the same ledger did three seconds before.
 func rewind(h *history.History, kind history.Kind) *history.Call {
 	old := find(h, func(c *history.Call) bool {
-		return is(kind)(c) && c.Count > 10 && (c.Door == history.Go || c.Door == history.Redis)
+		return is(kind)(c) && c.Count > 10 && (c.Protocol == history.Go || c.Protocol == history.Redis)
 	})
 	same := func(after history.Time) *history.Call {
 		return find(h, func(c *history.Call) bool {
@@ -119,7 +119,7 @@ func firstDropped(h *history.History) *history.Call {
 		}
 	}
 	return find(h, func(c *history.Call) bool {
-		return is(history.Write)(c) && c.Door == history.Go && !c.Duplicate && !kept[history.Row{ID: c.ID, Version: c.Version}]
+		return is(history.Write)(c) && c.Protocol == history.Go && !c.Duplicate && !kept[history.Row{ID: c.ID, Version: c.Version}]
 	})
 }
 

@@ -45,7 +45,7 @@ func rightRecord() *history.History {
 }
 
 func (m *model) call(c history.Call) history.Call {
-	c.Door, c.Outcome, c.Cell, c.Epoch, c.Limit = history.Go, history.OK, m.cell, m.epoch, 2*history.Second
+	c.Protocol, c.Outcome, c.Cell, c.Epoch, c.Limit = history.Go, history.OK, m.cell, m.epoch, 2*history.Second
 	c.Begin, c.End = m.now+1, m.now+tick/2
 	m.now += tick
 	m.Calls = append(m.Calls, c)

@@ -12,10 +12,10 @@ func (c *checker) checkRedis(l *ledger, failovers []*failover) {
 	}
 	var newest frontier[*history.Call]
 	for _, call := range l.calls {
-		if call.Outcome != history.OK || call.Kind == history.Remote || call.Door != history.Redis && !l.kept(call) {
+		if call.Outcome != history.OK || call.Kind == history.Remote || call.Protocol != history.Redis && !l.kept(call) {
 			continue
 		}
-		if call.Door == history.Redis {
+		if call.Protocol == history.Redis {
 			droppable := mayDrop(failovers, call.Begin, call.End) && !(c.TableWaits() && call.Kind == history.RedisWrite)
 			if droppable && place[call.ID] == 0 {
 				continue
@@ -31,7 +31,7 @@ func (c *checker) checkRedis(l *ledger, failovers []*failover) {
 		if wrote {
 			begin = l.sent[call.ID].Begin
 		}
-		if seen := newest.before(begin); seen.why != nil && (call.Door == history.Redis || seen.why.Door == history.Redis) &&
+		if seen := newest.before(begin); seen.why != nil && (call.Protocol == history.Redis || seen.why.Protocol == history.Redis) &&
 			!c.expect("redis", call.Count > seen.value || call.Count == seen.value && !wrote) {
 			c.fail("redis", "%v after %v", call, seen.why)
 		}

@@ -39,7 +39,7 @@ func (g *gaps[K]) answered(k K, at history.Time) (from, to history.Time) {
 //	write        every ledger takes writes, but for those of the listed ranges
 //	read         the same, but any answer from its home will do
 //	ranges       each listed range answers for some ledger, where it is so slow that it may refuse load
-//	doors        every node's JSON, gRPC and Redis work
+//	gateways     every node's JSON, gRPC and Redis work
 //	streams      writes that wait for the standby are answered
 //	waits        nearly all of those are, if they have the time of `record -wait-for`
 //	undisturbed  no node is called dead, nothing is repaired, and no task ends
@@ -55,8 +55,8 @@ func (c *checker) checkServing(n history.Note) {
 		c.checkLedgersServe(n, history.Kind(kind), named, strings.Split(lost, ","))
 	case "ranges":
 		c.checkRangesServe(n, strings.Split(lost, ","))
-	case "doors":
-		c.checkDoors(n)
+	case "gateways":
+		c.checkGateways(n)
 	case "streams":
 		c.checkStreamsServe(n, named)
 	case "waits":
@@ -90,7 +90,7 @@ func (c *checker) checkLedgersServe(n history.Note, kind history.Kind, named fun
 		}
 		if call.Answered() {
 			stalls.answered(call.Key, call.End)
-		} else if call.Kind == kind && !call.Wait && call.Door == history.Go && call.Client < history.Roaming {
+		} else if call.Kind == kind && !call.Wait && call.Protocol == history.Go && call.Client < history.Roaming {
 			codes[call.Key] = call.Code
 		}
 	}
@@ -135,12 +135,12 @@ func (c *checker) checkRangesServe(n history.Note, ranges []string) {
 	}
 }
 
-// checkDoors finds nodes at which over a twentieth of the calls failed. Hasty calls, and those that need the standby, do not count.
-func (c *checker) checkDoors(n history.Note) {
+// checkGateways finds nodes at which over a twentieth of the calls failed. Hasty calls, and those that need the standby, do not count.
+func (c *checker) checkGateways(n history.Note) {
 	all, failed, codes := map[string]int{}, map[string]int{}, map[string]string{}
 	for i := range c.Calls {
 		call := &c.Calls[i]
-		if call.Door == history.Go || call.Begin < n.Begin || call.End > n.End || call.Wait || call.Kind == history.Remote ||
+		if call.Protocol == history.Go || call.Begin < n.Begin || call.End > n.End || call.Wait || call.Kind == history.Remote ||
 			call.Limit < history.Second {
 			continue
 		}
@@ -149,8 +149,8 @@ func (c *checker) checkDoors(n history.Note) {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(all)) {
-		if bad := failed[node]; !c.expect("doors", bad < 8 || bad*20 <= all[node]) {
-			c.late("doors", n.Begin, n.End, "from %v to %v, %d of %d calls at %s failed (%s)", n.Begin, n.End, bad, all[node], node, codes[node])
+		if bad := failed[node]; !c.expect("gateways", bad < 8 || bad*20 <= all[node]) {
+			c.late("gateways", n.Begin, n.End, "from %v to %v, %d of %d calls at %s failed (%s)", n.Begin, n.End, bad, all[node], node, codes[node])
 		}
 	}
 }
@@ -215,7 +215,7 @@ func (c *checker) checkCalm() {
 		case call.Kind != history.Write && call.Kind != history.Read || call.End > c.End:
 		case call.Answered():
 			judge(call.Key, call.End)
-		case call.Door == history.Go && call.Client < history.Roaming && !call.Wait:
+		case call.Protocol == history.Go && call.Client < history.Roaming && !call.Wait:
 			failures[call.Key]++
 		}
 	}

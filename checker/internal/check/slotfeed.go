@@ -99,13 +99,13 @@ func (v *view) owed(s *history.Step) bool {
 // checkFedSteps demands a change for each write. A transaction gives one for each key, and a failover may have dropped it.
 func (c *checker) checkFedSteps(v *view, list []*history.Change, steps []*history.Step, failovers []*failover) {
 	for i, s := range steps {
-		alone := s.Door == history.Redis || (i == 0 || steps[i-1].Begin != s.Begin) && (i+1 == len(steps) || steps[i+1].Begin != s.Begin)
+		alone := s.Protocol == history.Redis || (i == 0 || steps[i-1].Begin != s.Begin) && (i+1 == len(steps) || steps[i+1].Begin != s.Begin)
 		unchanged := s.Op == "get" || s.Told && !s.Found || s.Op == "expire" && s.TTL == 0
 		if !v.owed(s) || unchanged || !alone || mayDrop(failovers, s.Begin, s.End) {
 			continue
 		}
 		rule := "feed-gap"
-		piped := func(o *history.Step) bool { return s.Door == history.Redis && o.Begin == s.Begin && o.Op != "get" }
+		piped := func(o *history.Step) bool { return s.Protocol == history.Redis && o.Begin == s.Begin && o.Op != "get" }
 		if slices.ContainsFunc(steps[i+1:], piped) || s.Op == "delete" && slices.ContainsFunc(steps[:i], piped) {
 			rule = "feed-pipeline"
 		}

@@ -32,7 +32,7 @@ func (l *ledger) missing() func(epoch uint64, client int, version int64) *histor
 	acks, first := map[group][]*history.Call{}, map[group][]*history.Call{}
 	for _, a := range l.acks {
 		acks[group{a.Epoch, -1}] = append(acks[group{a.Epoch, -1}], a)
-		if g := (group{a.Epoch, a.Client}); a.Door == history.Go && !a.Duplicate {
+		if g := (group{a.Epoch, a.Client}); a.Protocol == history.Go && !a.Duplicate {
 			acks[g] = append(acks[g], a)
 		}
 	}
@@ -93,7 +93,7 @@ func (c *checker) checkReadsAdvance(reads []remoteRead) {
 	seen := map[reader]*frontier[*history.Call]{}
 	for _, r := range reads {
 		mine := entry(seen, reader{r.Key, r.Client, r.Epoch})
-		if s := mine.before(r.Begin); r.Door == history.Go && !c.expect("backward", r.Version >= s.value) {
+		if s := mine.before(r.Begin); r.Protocol == history.Go && !c.expect("backward", r.Version >= s.value) {
 			c.fail("backward", "%v after %v", r.Call, s.why)
 		}
 		mine.add(r.End, r.Version, r.Call)

@@ -66,7 +66,7 @@ func stalls(h *history.History) (lines []line) {
 		case c.Kind != history.Write || c.End > h.End || c.Duplicate:
 		case c.Answered():
 			served(c.Key, c.End, c.Cell)
-		case !c.Wait && c.Door == history.Go && c.Client < history.Roaming:
+		case !c.Wait && c.Protocol == history.Go && c.Client < history.Roaming:
 			open[c.Key].code = c.Code
 		}
 	}

@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// A Door is a protocol by which a call reaches the store.
-type Door string
+// A Protocol is a way in which a call reaches the store.
+type Protocol string
 
 const (
-	Go    Door = "go"
-	JSON  Door = "json"
-	GRPC  Door = "grpc"
-	Redis Door = "redis"
+	Go    Protocol = "go"
+	JSON  Protocol = "json"
+	GRPC  Protocol = "grpc"
+	Redis Protocol = "redis"
 )
 
 type Kind string
@@ -44,8 +44,8 @@ const (
 // A Call is one call on a ledger or a register. Calls that share an ID share a request id.
 type Call struct {
 	Kind       Kind
-	Door       Door
-	Client     int    // For the Go door.
+	Protocol   Protocol
+	Client     int    // For the Go client.
 	Node       string // For the others.
 	Limit      Time   // Its timeout.
 	Made       Time   // When its request id was made.
@@ -76,7 +76,7 @@ func (c *Call) Wrote() bool { return c.Kind == Write && c.Outcome == OK }
 
 func (c Call) String() string {
 	s := fmt.Sprintf("[%s key=%d id=%d %s client=%d %s %v..%v %s wait=%t arg=%d: %s %s",
-		c.Kind, c.Key, c.ID, c.Door, c.Client, c.Node, c.Begin, c.End, c.IDFrom, c.Wait, c.Arg, c.Outcome, c.Code)
+		c.Kind, c.Key, c.ID, c.Protocol, c.Client, c.Node, c.Begin, c.End, c.IDFrom, c.Wait, c.Arg, c.Outcome, c.Code)
 	if c.Answered() {
 		s += fmt.Sprintf("%s/%d version=%d count=%d stock=%d dup=%t lag=%.3f",
 			c.Cell, c.Epoch, c.Version, c.Count, c.Stock, c.Duplicate, c.Lag.Seconds())

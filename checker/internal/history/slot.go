@@ -19,7 +19,7 @@ type Slot struct {
 type Step struct {
 	Slot       int
 	Op         string // get, put, create (a put if absent), add (of 1), expire or delete.
-	Door       Door
+	Protocol   Protocol
 	Node       string
 	From       string // Of a read at the end: "home", "standby", "backup", or "fading" for a standby that is within its lag of the key's expiry.
 	Begin, End Time
@@ -32,7 +32,7 @@ type Step struct {
 
 	Outcome Outcome
 	Code    string
-	Epoch   uint64 // Zero if the door does not say.
+	Epoch   uint64 // Zero if the protocol does not say.
 	Version int64  // Likewise.
 	Told    bool   // The answer says whether the key was there.
 	Found   bool
@@ -52,7 +52,7 @@ func (s Step) String() string {
 		expires += fmt.Sprintf(" lag=%.3f watermark=%v", s.Lag.Seconds(), s.Watermark)
 	}
 	return fmt.Sprintf("[%s slot=%d %s %s%s %v..%v value=%d size=%d ttl=%.3f keep=%t wait=%t %s: %s %s epoch=%d version=%d told=%t found=%t got=%d expires=%s]",
-		s.Op, s.Slot, s.Door, s.Node, s.From, s.Begin, s.End, s.Value, s.Size, s.TTL.Seconds(), s.Keep, s.Wait, s.Oversize,
+		s.Op, s.Slot, s.Protocol, s.Node, s.From, s.Begin, s.End, s.Value, s.Size, s.TTL.Seconds(), s.Keep, s.Wait, s.Oversize,
 		s.Outcome, s.Code, s.Epoch, s.Version, s.Told, s.Found, s.Got, expires)
 }
 

@@ -4,7 +4,7 @@ package history
 type Probe struct {
 	Table, Key string
 	Kind       Kind // Put, Get or Remote.
-	Door       Door
+	Protocol   Protocol
 	Node       string
 	Begin, End Time
 

@@ -91,19 +91,19 @@ func wrongTime() time.Time {
 	return time.Now().Round(0).Add(offsets[int(time.Since(history.Started)/(7*time.Second))%len(offsets)])
 }
 
-// A caller is a Go client, or one of the other doors of a node.
+// A caller is a Go client, or one of the other protocols of a node.
 type caller struct {
-	door    history.Door
-	client  int
-	gateway *gateway
+	protocol history.Protocol
+	client   int
+	gateway  *gateway
 }
 
-func goClient(i int) caller { return caller{door: history.Go, client: i} }
+func goClient(i int) caller { return caller{protocol: history.Go, client: i} }
 
-// anyOf picks one of these doors, at any node.
-func (r *recorder) anyOf(doors ...history.Door) caller {
-	if door := doors[rand.IntN(len(doors))]; door != history.Go {
-		return caller{door: door, client: -1, gateway: r.gateways[rand.IntN(len(r.gateways))]}
+// anyOf picks one of these protocols, at any node.
+func (r *recorder) anyOf(protocols ...history.Protocol) caller {
+	if protocol := protocols[rand.IntN(len(protocols))]; protocol != history.Go {
+		return caller{protocol: protocol, client: -1, gateway: r.gateways[rand.IntN(len(r.gateways))]}
 	}
 	return goClient(rand.IntN(history.Roaming))
 }
@@ -117,8 +117,8 @@ func (by caller) node() string {
 
 func (r *recorder) send(by caller, q request) reply {
 	switch {
-	case by.door != history.Go:
-		return by.gateway.txn(by.door, q)
+	case by.protocol != history.Go:
+		return by.gateway.txn(by.protocol, q)
 	case q.table != "":
 		return viaGo(r.clients[by.client].Table(q.table), q)
 	}

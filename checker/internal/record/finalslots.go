@@ -63,7 +63,7 @@ func (r *recorder) watchExpiries() {
 	}
 	for _, o := range owned {
 		wg.Go(func() {
-			s := history.Step{Slot: o.slots[0], Op: "put", Door: history.Go, Value: 1000 * r.ids.Add(1), TTL: history.Second, Wait: true,
+			s := history.Step{Slot: o.slots[0], Op: "put", Protocol: history.Go, Value: 1000 * r.ids.Add(1), TTL: history.Second, Wait: true,
 				Expires: -1, Begin: history.Now()}
 			res := viaGo(r.tables[0], request{ops: []op{{kind: "put", key: o.key(s.Slot), value: slotValue(s.Value, 0), ttl: time.Second}},
 				wait: true, limit: history.Timeout})
@@ -82,7 +82,7 @@ func (r *recorder) watchExpiries() {
 
 func (r *recorder) readSlot(id int, from string) (s history.Step) {
 	r.insist(func() error {
-		s = history.Step{Slot: id, Op: "get", Door: history.Go, From: from, Begin: history.Now(), Expires: -1}
+		s = history.Step{Slot: id, Op: "get", Protocol: history.Go, From: from, Begin: history.Now(), Expires: -1}
 		res := viaGo(r.tables[0], request{ops: []op{{kind: "get", key: r.h.SlotKey(id, r.h.Slots[id])}}, remote: from == "standby",
 			limit: 10 * time.Second})
 		if s.End, s.Outcome, s.Code, s.Epoch = history.Now()+1, res.outcome, res.code, res.Epoch; s.Outcome != history.OK {

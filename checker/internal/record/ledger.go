@@ -36,7 +36,7 @@ func (r *recorder) add(c history.Call) {
 
 // call sends a request once, and records what came of it. fill copies the items of an answer.
 func (r *recorder) call(by caller, c history.Call, q request, fill func(*history.Call, []client.Item)) (_ history.Call, requestID string) {
-	c.Door, c.Client, c.Node, c.Limit, c.Begin = by.door, by.client, by.node(), history.FromDuration(q.limit), history.Now()
+	c.Protocol, c.Client, c.Node, c.Limit, c.Begin = by.protocol, by.client, by.node(), history.FromDuration(q.limit), history.Now()
 	res := r.send(by, q)
 	c.End, c.Outcome, c.Code = history.Now()+1, res.outcome, res.code
 	if c.Answered() {
@@ -58,7 +58,7 @@ func (r *recorder) call(by caller, c history.Call, q request, fill func(*history
 func (r *recorder) persist(by caller, c history.Call, ops []op, fill func(*history.Call, []client.Item)) {
 	id := ""
 	c.Made, c.IDFrom = history.Now(), []string{"own", "dated", "auto"}[rand.IntN(3)]
-	if c.IDFrom == "auto" && by.door != history.Go {
+	if c.IDFrom == "auto" && by.protocol != history.Go {
 		c.IDFrom = "dated"
 	}
 	if r.h.Skewed && by.client == history.Roaming-1 && c.IDFrom == "dated" {
@@ -87,7 +87,7 @@ func (r *recorder) persist(by caller, c history.Call, ops []op, fill func(*histo
 	known := cmp.Or(id, used)
 	if got.Outcome == history.Unknown && c.ID%5 != 0 || got.Outcome == history.Refused && c.ID%4 == 0 && known != "" {
 		for tries := 0; tries < 20 && !got.Answered() && got.Code != "request_id_too_old" && r.sleep(20*time.Millisecond); tries++ {
-			if by.door != history.Go {
+			if by.protocol != history.Go {
 				by = r.anyOf(history.JSON, history.GRPC)
 			}
 			got, _ = send(by, known, history.Timeout)
@@ -203,7 +203,7 @@ func (r *recorder) redisRead(by caller, k int) {
 
 // redisCall records a pipeline whose last reply begins with a ledger's stock and count.
 func (r *recorder) redisCall(by caller, conn *redisConn, c history.Call, commands ...[]any) {
-	c.Door, c.Client, c.Node, c.Limit, c.Begin = history.Redis, by.client, by.node(), history.FromDuration(redisTimeout), history.Now()
+	c.Protocol, c.Client, c.Node, c.Limit, c.Begin = history.Redis, by.client, by.node(), history.FromDuration(redisTimeout), history.Now()
 	switch got := conn.do(commands...)[len(commands)-1].(type) {
 	case redisError:
 		c.Outcome, c.Code = got.outcome()

@@ -34,7 +34,7 @@ func (r *recorder) startLedgers(local []int) {
 		}
 	}
 	if r.waitFor > 0 { // These keep coming, however long the earlier ones take.
-		for k, by := range []caller{goClient(0), goClient(1), {door: history.JSON, client: -1, gateway: r.gateways[0]}} {
+		for k, by := range []caller{goClient(0), goClient(1), {protocol: history.JSON, client: -1, gateway: r.gateways[0]}} {
 			r.every(time.Second/2, func() { r.wg.Go(func() { r.write(by, k, true) }) })
 		}
 		for k := range history.Ledgers { // Even at a low -rate, the record must show each ledger's home in each epoch.
@@ -79,7 +79,7 @@ func (r *recorder) startFlood() {
 func (r *recorder) startPolling() {
 	end := time.Now().Add(4 * time.Second)
 	for i := range 16 * len(r.gateways) {
-		by, k := caller{door: history.JSON, client: -1, gateway: r.gateways[i/16]}, i%16*history.Ledgers/16
+		by, k := caller{protocol: history.JSON, client: -1, gateway: r.gateways[i/16]}, i%16*history.Ledgers/16
 		r.wg.Go(func() {
 			for time.Now().Before(end) && r.sleep(30*time.Millisecond) {
 				r.call(by, history.Call{Kind: history.Read, Key: k}, request{ops: r.totals(k), limit: 400 * time.Millisecond}, fillLedger)

@@ -63,7 +63,7 @@ const (
 	noReply      = "no_reply"              // The code of a call that was not answered even then.
 )
 
-// An op is one step of a transaction, in a form that every door can send.
+// An op is one step of a transaction, in a form that every protocol can send.
 type op struct {
 	kind     string // get, put, add, expire or delete.
 	key      string
@@ -159,7 +159,7 @@ type gateway struct {
 	cell, url                string
 	plain                    *http.Client
 	tls                      *tls.Config
-	stores                   map[history.Door]cellstonev1connect.StoreServiceClient
+	stores                   map[history.Protocol]cellstonev1connect.StoreServiceClient
 	idle                     chan *redisConn
 }
 
@@ -183,7 +183,7 @@ func newGateway(n history.Node, table, caFile string) (*gateway, error) {
 		return &http.Client{Transport: &http.Transport{Protocols: p, TLSClientConfig: g.tls.Clone(), MaxIdleConnsPerHost: 16}}
 	}
 	g.cell, g.url, g.plain = n.Cell, url, with(one)
-	g.stores = map[history.Door]cellstonev1connect.StoreServiceClient{
+	g.stores = map[history.Protocol]cellstonev1connect.StoreServiceClient{
 		history.JSON: cellstonev1connect.NewStoreServiceClient(with(one), url, connect.WithProtoJSON(),
 			connect.WithAcceptCompression("gzip", nil, nil)),
 		history.GRPC: cellstonev1connect.NewStoreServiceClient(with(two), url, connect.WithGRPC(), connect.WithAcceptCompression("gzip", nil, nil)),
@@ -192,7 +192,7 @@ func newGateway(n history.Node, table, caFile string) (*gateway, error) {
 }
 
 // txn sends a request as JSON or gRPC. The deadline is only told to the node, so that it shows whether the node keeps to it.
-func (g *gateway) txn(door history.Door, q request) reply {
+func (g *gateway) txn(protocol history.Protocol, q request) reply {
 	msg := &pb.TxnRequest{Table: cmp.Or(q.table, g.table), RequestId: q.id, WaitRemote: q.wait, Remote: q.remote}
 	if q.maxLag > 0 {
 		msg.MaxLag = durationpb.New(q.maxLag)
@@ -230,12 +230,12 @@ func (g *gateway) txn(door history.Door, q request) reply {
 	defer time.AfterFunc(q.limit+patience, cancel).Stop()
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", "Bearer "+g.token)
-	if ms := fmt.Sprint(max(1, q.limit.Milliseconds())); door == history.JSON {
+	if ms := fmt.Sprint(max(1, q.limit.Milliseconds())); protocol == history.JSON {
 		info.RequestHeader().Set("Connect-Timeout-Ms", ms)
 	} else {
 		info.RequestHeader().Set("Grpc-Timeout", ms+"m")
 	}
-	res, err := g.stores[door].Txn(ctx, msg)
+	res, err := g.stores[protocol].Txn(ctx, msg)
 	if err != nil {
 		r := reply{outcome: history.Unknown, code: "transport"}
 		if ctx.Err() != nil {

@@ -112,12 +112,12 @@ func (o *owner) small() {
 	for range 1 + rand.IntN(4) {
 		slot := o.slots[pair[rand.IntN(4)/3]]
 		op := []string{"get", "get", "put", "put", "put", "create", "add", "add", "expire", "delete"}[rand.IntN(10)]
-		if op == "add" && !o.kinds[slot].Numeric || op == "expire" && by.door != history.Go && by.door != history.Redis {
+		if op == "add" && !o.kinds[slot].Numeric || op == "expire" && by.protocol != history.Go && by.protocol != history.Redis {
 			op = "get"
 		}
 		steps = append(steps, o.step(slot, op))
 	}
-	if by.door == history.Redis {
+	if by.protocol == history.Redis {
 		o.pipeline(by, steps)
 	} else if rand.IntN(4) == 0 && !slices.ContainsFunc(steps, func(s history.Step) bool { return s.Op == "create" }) {
 		o.transact(by, steps)
@@ -195,7 +195,7 @@ func (o *owner) transact(by caller, steps []history.Step) {
 	res := o.send(by, q)
 	for writes && res.outcome == history.Unknown && res.code != "request_id_too_old" && history.Now() < begin+40*history.Second &&
 		o.sleep(100*time.Millisecond) {
-		if by.door != history.Go {
+		if by.protocol != history.Go {
 			by = o.anyOf(history.JSON, history.GRPC)
 		}
 		q.wait = false
@@ -205,7 +205,7 @@ func (o *owner) transact(by caller, steps []history.Step) {
 	}
 	for i := range steps {
 		s := &steps[i]
-		s.Door, s.Node, s.Begin, s.End, s.Wait, s.Outcome, s.Code, s.Epoch = by.door, by.node(), begin, history.Now()+1, q.wait, res.outcome, res.code, res.Epoch
+		s.Protocol, s.Node, s.Begin, s.End, s.Wait, s.Outcome, s.Code, s.Epoch = by.protocol, by.node(), begin, history.Now()+1, q.wait, res.outcome, res.code, res.Epoch
 		if res.outcome == history.OK {
 			fillStep(s, res.Items[i])
 		}
@@ -252,7 +252,7 @@ func (o *owner) pipeline(by caller, steps []history.Step) {
 	begin := history.Now()
 	for i, got := range conn.do(commands...) {
 		s := &steps[i]
-		s.Door, s.Node, s.Begin, s.End, s.Outcome = history.Redis, by.node(), begin, history.Now()+1, history.OK
+		s.Protocol, s.Node, s.Begin, s.End, s.Outcome = history.Redis, by.node(), begin, history.Now()+1, history.OK
 		if e, ok := got.(redisError); ok {
 			s.Outcome, s.Code = e.outcome()
 			continue
@@ -288,7 +288,7 @@ func (o *owner) scan() {
 	}
 	var steps []history.Step
 	for _, slot := range o.slots {
-		s := history.Step{Slot: slot, Op: "get", Door: history.Go, Node: "scan", Begin: begin, End: history.Now() + 1, Outcome: history.OK,
+		s := history.Step{Slot: slot, Op: "get", Protocol: history.Go, Node: "scan", Begin: begin, End: history.Now() + 1, Outcome: history.OK,
 			Epoch: res.Epoch, Told: true, Expires: -1}
 		if i := slices.IndexFunc(res.Items, func(it client.Item) bool { return it.Key == o.key(slot) }); i >= 0 {
 			fillStep(&s, res.Items[i])

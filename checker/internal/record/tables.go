@@ -34,10 +34,10 @@ func (r *recorder) probe(p history.Probe) history.Probe {
 		q.ops, q.wait = []op{{kind: "put", key: p.Key, value: []byte(p.Table)}}, r.standbys
 	}
 	by := r.anyOf(history.Go, history.Go, history.JSON, history.GRPC)
-	if by.door == history.Go {
+	if by.protocol == history.Go {
 		by.client = rand.IntN(len(r.clients))
 	}
-	p.Door, p.Node, p.Begin = by.door, by.node(), history.Now()
+	p.Protocol, p.Node, p.Begin = by.protocol, by.node(), history.Now()
 	res := r.send(by, q)
 	p.End, p.Outcome, p.Code, p.Found, p.Lag = history.Now()+1, res.outcome, res.code, res.Found, history.FromDuration(res.Lag)
 	if res.Lag == client.LagUnknown {
