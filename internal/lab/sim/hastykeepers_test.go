@@ -60,14 +60,15 @@ func (o *hastyOperator) keepLogs() hastyPart {
 		l.readWhatIsWhole()
 		return true
 	})
-	return hastyPart{steps: []func(*site){l.leaveTail, l.loseHomeWithTail, l.loseHomeWithTail, l.restoreBehindKeeper, l.outwaitKeeper}}
+	steps := []func(*site){l.loseHomeWithTail, l.loseHomeWithTail, l.loseHomeWithTail, l.leaveTail, l.restoreBehindKeeper, l.outwaitKeeper}
+	return hastyPart{steps: steps, first: pick(o.dice, steps...)}
 }
 
 // readWhatIsWhole reads each write that waited once in every later loss epoch that claims to have it.
 func (l hastyLogs) readWhatIsWhole() {
 	for _, r := range l.all {
 		s := l.spanFor(r)
-		claimed := uint64(r.span.Epoch) == r.epoch && s.LossEpoch > r.span.LossEpoch && s.WholeSince(r.span.LossEpoch)
+		claimed := s.LossEpoch > fleet.Epoch(r.epoch) && s.WholeSince(fleet.Epoch(r.epoch)) && !l.isDropped(r)
 		if !r.waited || r.shows != nil || r.excused || !claimed || l.checked[r] == s.LossEpoch {
 			continue
 		}
@@ -95,14 +96,32 @@ func (l hastyLogs) keptIn(home *site) (standby, keeper *site, found bool) {
 
 // partFromStandby has a keeper alone confirm some of a cell's writes, until the next mend. It returns that keeper, or nil.
 func (l hastyLogs) partFromStandby(s *site) *site {
+	if l.chance(0.5) { // Otherwise the fleet seldom has what a whole failover needs.
+		l.mend(nil)
+		l.wait(l.between(0, 10*time.Second))
+	}
 	standby, keeper, found := l.keptIn(s)
 	if found {
 		l.step("cut %s from %s", s.name, standby.name)
 		l.routes.cut(l.routes.bothWays(s, standby))
 		l.rush()
-		l.wait(l.between(time.Second, 8*time.Second))
+		l.payIn(s, l.between(time.Second, 8*time.Second))
 	}
 	return keeper
+}
+
+// payIn writes to a cell's spans often enough for every tail to have writes that waited. It returns with some in flight.
+func (l hastyLogs) payIn(s *site, lasting time.Duration) {
+	for end := l.now + lasting; l.now < end; l.wait(30 * ms) {
+		for range 4 {
+			l.visitors++
+			v := visitor{receipts: l.receipts, tag: fmt.Sprintf("{%d}", l.visitors)}
+			if v.span, _ = l.chronicle.Map.SpanAt(plainTable.Name, keyspace.PositionOf(v.key(""))); v.span.Home.Cell == s.name {
+				l.write(v.receipt("paid", kv.Op{Kind: kv.Put, Key: v.key("payment"), Value: []byte("paid")}), func() {})
+				break
+			}
+		}
+	}
 }
 
 func (l hastyLogs) leaveTail(s *site) { l.partFromStandby(s) }
@@ -142,7 +161,7 @@ func (l hastyLogs) restoreBehindKeeper(s *site) {
 	before := len(l.snapshots[s])
 	if l.snapshot(s); len(l.snapshots[s]) > before {
 		l.rush()
-		l.wait(l.between(time.Second, 4*time.Second))
+		l.payIn(s, l.between(time.Second, 4*time.Second))
 		l.restoreTo(s, l.snapshots[s][before])
 	}
 }

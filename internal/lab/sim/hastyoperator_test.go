@@ -49,6 +49,7 @@ func TestHastyOperatorSeeds(t *testing.T) {
 // A hastyPart is what one feature adds to a run. Any field may be nil.
 type hastyPart struct {
 	steps   []func(*site) // They join the operator's.
+	first   func(*site)   // A step that needs a healthy fleet, and so comes before the others.
 	recover func()        // Each time that the fleet has settled after the faults, before its copies are salvaged.
 	check   func()        // Once, after the first such salvage.
 }
@@ -110,7 +111,9 @@ func playHasty(w *world, seed uint64, settings fleetSettings) Outcome {
 			steps = append(steps, o.changesOfMachines()...)
 		}
 		for _, part := range o.parts {
-			steps = append(steps, part.steps...)
+			if steps = append(steps, part.steps...); part.first != nil {
+				part.first(pick(g.dice, g.cells...))
+			}
 		}
 		switch first := pick(g.dice, g.cells...); { // A few seeds would otherwise miss these by chance.
 		case !o.mayGoBack():
