@@ -39,6 +39,8 @@ The price is the bound of 4 GiB, since that range never splits.
 | A log begins at the backlog's floor | After a move, a standby with no pull yet has the cut 0, so its tail seemed not to join on. One of the first 100 random seeds showed it. | The epoch's own start is no gap. |
 | One pull at a time for each range cannot flood a link | At 250 kB/s and three times that load, the log stored 0.7 MB in 12 s, and a stream on the same link lagged by 6.6 s. | A range's limit halves while its answers queue. The story asks for 1.5 MB and 3 s. |
 | A tail is small, so it can come as calls, a page at a time | A failover with a tail of 78 MB took 40 s. | Four scans are on their way at once. With 72 MB it took 11.4 s, of which 8.8 s is the wait for leases. |
+| A log needs only what a standby gets | An independent test found empty keys in a keeper's salvage. They stood for writes that were overwritten within their entry. | A log gets those too. |
+| Any log that is dropped at an adoption may have lost writes | The same test had 377 kept writes listed, and listed again after `--forget`, from a stale report. | A cell doubts the directory only if it was forgotten, or the directory was restored. A salvage with no cut compares each write with the home. |
 
 ## Figures
 

@@ -352,7 +352,7 @@ func TestStoryAKeeperListsTheWritesThatAFailoverWentWithout(t *testing.T) {
 		span, answers := sc.span(), answerTally{}
 		const orders = 12 // They take several pages.
 		for i := range orders {
-			sc.offer(sc.waitingWrite(i, 100<<10), answers)
+			sc.offer(sc.waitingWrite(i/3, 50<<10), answers) // Some are overwritten within their entry.
 		}
 		sc.expect("the writes were confirmed", func() bool { return answers[kv.OK] == orders })
 		sc.home.each((*machine).cutPower)
@@ -364,17 +364,67 @@ func TestStoryAKeeperListsTheWritesThatAFailoverWentWithout(t *testing.T) {
 		sc.expectCut()
 		sc.routes.detained = nil
 		sc.wait(5 * time.Second)
-		var keys []string
-		for cursor := new(fleet.SalvageCursor); cursor != nil; {
-			page, err := ask[fleet.SalvagePage](sc.third, fleet.MethodSalvage, cursor)
-			sc.must(err == nil && !page.Uncertain && !page.Partial, "a page of the salvage was uncertain, partial or refused: %v", err)
-			for _, w := range page.Writes {
-				keys = append(keys, string(w.Key))
-			}
-			cursor = page.Next
-		}
+		keys, exact := sc.salvagedKeys(sc.third)
 		distinct := slices.Compact(slices.Sorted(slices.Values(keys)))
-		sc.must(len(keys) == orders && len(distinct) == orders && !sc.span().WholeSince(span.LossEpoch), "the keeper listed %q", keys)
+		sc.must(exact && len(keys) == orders && len(distinct) == orders/3 && !sc.span().WholeSince(span.LossEpoch), "the keeper listed %q", keys)
+	})
+}
+
+func (sc *scene) salvagedKeys(s *site) (keys []string, exact bool) {
+	exact = true
+	for cursor := new(fleet.SalvageCursor); cursor != nil; {
+		page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
+		sc.must(err == nil, "the salvage was refused: %v", err)
+		for _, w := range page.Writes {
+			keys = append(keys, string(w.Key))
+		}
+		cursor, exact = page.Next, exact && !page.Uncertain && !page.Partial
+	}
+	return keys, exact
+}
+
+func TestStoryAKeeperListsNothingThatAnAdoptedHomeHasKept(t *testing.T) {
+	for _, compared := range []bool{false, true} {
+		t.Run(fmt.Sprint("compared: ", compared), func(t *testing.T) {
+			tellOfKeepers(t, plainFleet(), func(sc *scene) {
+				keeper := *sc.span().Keeper
+				sc.leaveTail(nothing)
+				if !compared {
+					sc.part(sc.home, sc.third)
+				}
+				sc.adoptAfterRestart(sc.home)
+				sc.reconnect()
+				keys, _ := sc.salvagedKeys(sc.third)
+				retired := len(sc.span().RetiredLogs) > 0
+				sc.must(len(keys) == 0 && retired != compared, "the keeper listed %q, from %v", keys, sc.span().RetiredLogs)
+				sc.must(!compared || sc.rowsOfLog(keeper) == 0, "the log has not been freed")
+			})
+		})
+	}
+}
+
+func TestStoryTheLogOfAForgottenCellIsKeptForOneSalvage(t *testing.T) {
+	settings := plainFleet()
+	settings.cells = 4
+	tellOfKeepers(t, settings, func(sc *scene) {
+		keeper := *sc.span().Keeper
+		third := sc.site(keeper.Cell)
+		sc.leaveTail(nothing)
+		third.each((*machine).cutPower)
+		sc.routes.heal()
+		sc.failOver(third, anyLoss)
+		sc.forget(third)
+		sc.part(sc.home, sc.site(sc.span().Standby.Cell))
+		sc.adoptAfterRestart(sc.home)
+		third.each((*machine).start)
+		sc.reconnect()
+		isRetired := func() bool {
+			return slices.ContainsFunc(sc.span().RetiredLogs, func(r fleet.RetiredLog) bool { return r.Keeper == keeper })
+		}
+		sc.expect("the log was retired", isRetired)
+		sc.operator.salvage(third)
+		sc.expect("the log was freed", func() bool { sc.wait(time.Second); return sc.rowsOfLog(keeper) == 0 })
+		sc.must(!isRetired(), "the log has been retired again")
 	})
 }
 

@@ -12,9 +12,9 @@ import (
 
 // This file reports the keepers' logs in this cell, and frees them.
 //
-// The directory drops a log on its home's word, but also when it forgets this cell. So a log is freed only on proof, as an
-// unplaced copy is: its span has since lost no write that waited, and its present home is open. Without that proof the cell
-// reports it as a stray, and the directory retires it for a salvage.
+// The directory drops a log on its home's word, and the cell frees it once the span's present home is open. But a log also
+// loses its place if the directory forgets this cell, or is restored. That one is freed only if its span has since lost no
+// write that waited. Otherwise the cell reports it as a stray, and the directory retires it for a salvage.
 
 // A heldLog is a span's part of a log that the map no longer names.
 type heldLog struct {
@@ -26,7 +26,7 @@ type heldLog struct {
 
 	LossEpoch fleet.Epoch `json:"loss_epoch,omitempty"` // The span's, while the log was written.
 	Salvaged  bool        `json:"salvaged,omitempty"`   // It was a RetiredLog, which only an operator drops.
-	Read      bool        `json:"read,omitempty"`       // A new home was to apply its tail.
+	Unproven  bool        `json:"unproven,omitempty"`   // It may have lost its place with no word from its home.
 }
 
 func (l heldLog) isOf(s fleet.Span) bool {
@@ -60,7 +60,7 @@ func (e *Manager) logsOf(s fleet.Span) (logs []heldLog) {
 	}
 	for _, r := range s.RetiredCopies {
 		for _, k := range r.Keepers {
-			add(k, r.Epoch, heldLog{LossEpoch: r.PriorLoss, Read: true})
+			add(k, r.Epoch, heldLog{LossEpoch: r.PriorLoss})
 		}
 	}
 	for _, r := range s.RetiredLogs {
@@ -95,7 +95,7 @@ func (e *Manager) reportLogs(reports []fleet.SpanReport) []fleet.SpanReport {
 	}
 	for _, l := range e.strayLogs {
 		for _, s := range e.fleet.Spans {
-			if l.isOf(s) && !l.isNamedBy(s) {
+			if l.isOf(s) && slices.Contains(e.record.Value.Logs, l) { // It is held otherwise once it has been retired.
 				report := of(s)
 				report.StrayLogs = append(slices.Clip(report.StrayLogs), l.RetiredLog)
 			}
@@ -107,8 +107,11 @@ func (e *Manager) reportLogs(reports []fleet.SpanReport) []fleet.SpanReport {
 // logsAfter returns the logs that are held without being named, once a map is stored.
 func (e *Manager) logsAfter(m *fleet.Map) []heldLog {
 	held := slices.Clone(e.record.Value.Logs)
+	before, _ := e.fleet.Cell(e.config.Name)
+	now, _ := m.Cell(e.config.Name)
 	for _, s := range e.logSpans() {
 		for _, l := range e.logsOf(s) {
+			l.Unproven = now.Forgotten != before.Forgotten || m.Era != e.fleet.Era
 			// The last record of a log says most about it.
 			held = append(slices.DeleteFunc(held, func(other heldLog) bool { return other.Copy == l.Copy && other.isOf(s) }), l)
 		}
@@ -166,7 +169,7 @@ func (e *Manager) judgeLog(t *actor.Task, l heldLog) (whole verdict) {
 		switch {
 		case s.AwaitsCut():
 			return undecided
-		case !s.WholeSince(l.LossEpoch) && !l.wasAppliedTo(s):
+		case l.Unproven && !s.WholeSince(l.LossEpoch):
 			if report, err := stream.ReportLog(t, l.Copy, s); err != nil {
 				return undecided
 			} else if report.Bytes > 0 {
@@ -177,10 +180,4 @@ func (e *Manager) judgeLog(t *actor.Task, l heldLog) (whole verdict) {
 		}
 	}
 	return whole
-}
-
-// wasAppliedTo reports whether the failover that ended a log's epoch has left a prefix which includes the log. That is no whole
-// failover if an operator had to vouch for the standby.
-func (l heldLog) wasAppliedTo(s fleet.Span) bool {
-	return l.Read && s.LossEpoch == l.Epoch+1 && !slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Epoch == l.Epoch && r.Uncertain })
 }

@@ -31,6 +31,16 @@ func (l retiredLog) cut() (_ kv.Timestamp, known bool) {
 	return 0, false
 }
 
+// asRetiredCopy has each of the log's writes compared with the span's home. A home that the log was ahead of may have had
+// another history, so only its having the very row counts.
+func (l retiredLog) asRetiredCopy(ahead bool) retiredPart {
+	w := retiredPart{RetiredCopy: fleet.RetiredCopy{Epoch: l.Epoch, Cut: kv.MaxTimestamp}, name: l.span.Table, home: l.span.Home, homeEpoch: l.span.Epoch}
+	if ahead {
+		w.BoundaryEntries = []fleet.BoundaryEntry{{First: l.span.First, Last: l.span.Last, From: 1}}
+	}
+	return w
+}
+
 // retiredLogsFrom returns, in order, those that end at or after a cursor.
 func (e *Manager) retiredLogsFrom(cursor fleet.SalvageCursor) (logs []retiredLog) {
 	for _, s := range e.logSpans() {
@@ -61,7 +71,7 @@ func (e *Manager) salvageLog(t *actor.Task, cursor fleet.SalvageCursor) (page fl
 	if len(logs) == 0 {
 		return page, nil
 	}
-	l := logs[0]
+	l, allowUncertain := logs[0], cursor.AllowUncertain
 	if l.Table != cursor.Table || l.span.First != cursor.From { // The map has changed since the last page.
 		cursor = *l.start()
 	}
@@ -72,6 +82,12 @@ func (e *Manager) salvageLog(t *actor.Task, cursor fleet.SalvageCursor) (page fl
 	cut, exact := l.cut()
 	if page.Writes, cursor.Place, err = log.List(t, l.Copy, l.span, cut, cursor.Place); err != nil {
 		return page, err
+	}
+	if !exact {
+		w, compared := l.asRetiredCopy(log.Ahead), false
+		if page.Writes, compared = withoutKept(t, w, page.Writes); !compared && !allowUncertain {
+			return page, w.errNoHome()
+		}
 	}
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = l.span.Table, l.Epoch

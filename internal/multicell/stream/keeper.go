@@ -53,6 +53,8 @@ type logPart struct {
 	VerifiedIn run            `json:"verified_in,omitempty"`
 	SealedIn   fleet.Revision `json:"sealed_in,omitempty"`
 
+	Ahead bool `json:"ahead,omitempty"` // See eval.Keeper.
+
 	// Ended says that a new home has asked for it. It never changes again, whatever a stale map may say.
 	Ended bool `json:"ended,omitempty"`
 }
@@ -264,7 +266,7 @@ func (k *keeper) takeArrivals(next *logHead) (taken []arrival, puts []kv.Op) {
 			next.splitAt(at)
 		}
 		p := &next.Parts[next.partAt(a.part.First)]
-		if p.LogExtent = a.has; len(a.entries) > 0 {
+		if p.LogExtent, p.Ahead = a.has, p.Ahead || a.ahead; len(a.entries) > 0 {
 			batch, entry = appendAnswer(batch, keyspace.Bounds{First: p.First, Last: p.Last}, a.entries), max(entry, a.has.Entry)
 		}
 	}
@@ -300,11 +302,10 @@ func (k *keeper) report(t *actor.Task, bounds keyspace.Bounds) fleet.LogReport {
 	report := fleet.LogReport{Log: k.log, Through: throughOf(parts), Bytes: k.record.Value.size(), Full: k.isFull(t)}
 	report.Verification = fleet.Verification{Verified: true, SealedIn: parts[0].SealedIn}
 	for _, p := range parts {
-		report.Start = max(report.Start, p.Start())
+		report.Start, report.Ahead = max(report.Start, p.Start()), report.Ahead || p.Ahead
 		if report.Verified = report.Verified && p.VerifiedIn == k.run; p.SealedIn != report.SealedIn {
 			report.SealedIn = 0
 		}
 	}
-	report.Ahead = slices.ContainsFunc(k.lines, func(l *line) bool { return l.ahead && l.part.overlaps(bounds) })
 	return report
 }

@@ -54,7 +54,6 @@ type line struct {
 	actual     keyspace.Bounds
 	leadership time.Duration
 	uncompared bool
-	ahead      bool
 	last       kv.Timestamp
 
 	told kv.Timestamp // The last eval.Keep.Copied that the range has answered.
@@ -68,6 +67,7 @@ type arrival struct {
 	line    *line
 	part    logPart // As it was when the pull was sent.
 	has     eval.LogExtent
+	ahead   bool
 	entries []byte
 	splits  []keyspace.Position // The answer holds only for what lies before the first.
 }
@@ -177,8 +177,8 @@ func (k *keeper) pull(t *actor.Task, l *line, rests bool) bool {
 	if answer.Uncompared && !l.uncompared || answer.Open && !s.verified && !l.claim.made {
 		k.post.rouse(t)
 	}
-	l.actual, l.leadership, l.uncompared, l.ahead = answer.Bounds, answer.Leadership, answer.Uncompared, answer.Ahead
-	a := arrival{line: l, part: part, has: part.LogExtent}
+	l.actual, l.leadership, l.uncompared = answer.Bounds, answer.Leadership, answer.Uncompared
+	a := arrival{line: l, part: part, has: part.LogExtent, ahead: answer.Ahead}
 	if answer.Open {
 		k.note(t, l, &keep, &answer)
 		// A full log confirms nothing more, so a gap would only spoil what it has.
@@ -222,7 +222,7 @@ func (a *arrival) isWorthStoring(s *section, full bool) bool {
 	before := &a.part
 	advances := a.has.Closed > before.Closed && before.Closed < max(1, s.need) && !full
 	return len(a.entries)+len(a.splits) > 0 || advances || before.pending() && a.has.Skipped > before.Skipped ||
-		!s.verified && a.line.claim.made
+		a.ahead && !before.Ahead || !s.verified && a.line.claim.made
 }
 
 func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {

@@ -119,6 +119,7 @@ func (ts *Tails) appendDue(due []*parsed, shipments []shipment, next *fleet.Cut)
 		}
 		s.number += firstTailNumber + uint64(ts.applied)*numbersPerTail
 		if p := summarizeEffects(s, &effects); s.at <= next.At {
+			s.at = 0 // A range must not seem to have all up to here before it has had the rest of the log.
 			due = append(due, p)
 		} else if p.firstVersion != 0 && p.firstVersion <= next.At {
 			next.BoundaryEntries = append(next.BoundaryEntries, fleet.BoundaryEntry{First: s.bounds.First, Last: s.bounds.Last, From: p.firstVersion, At: s.at})

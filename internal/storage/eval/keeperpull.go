@@ -169,7 +169,7 @@ func (p keeperPull) fetch(answer *Kept) ([]byte, error) {
 		pull.AtLeast = p.AtLeast
 	}
 	var pulled Pulled
-	entries, err := e.shipments(pull, max(has.Closed, o.Start), e.close(pull), &pulled)
+	entries, err := e.shipments(pull, max(has.Closed, o.Start), e.close(pull), (*Effects).keepForLog, &pulled)
 	has.Closed, answer.NextSize = max(has.Closed, pulled.To), pulled.NextSize
 	if err != nil || len(entries) == 0 {
 		return nil, err
