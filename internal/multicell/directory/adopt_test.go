@@ -231,3 +231,14 @@ func TestStatusNamesTheSecondFailoverOfACellThatHadReturned(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsToldToWaitForAHomeThatWentBack(t *testing.T) {
+	unverified := []adminapi.StreamStatus{{Home: "east-1", Standby: "west-1", Spans: 1, Unverified: true}}
+	for _, wentBack := range []bool{false, true} {
+		_, err := terms{HomeWentBack: wentBack}.allow(unverified)
+		refusal, _ := errors.AsType[*adminapi.Error](err)
+		if strings.Contains(refusal.Advice, "Wait for") == wentBack || !strings.Contains(refusal.Advice, "--accept-unknown-loss") {
+			t.Errorf("if the home went back (%v), the advice is %q", wentBack, refusal.Advice)
+		}
+	}
+}

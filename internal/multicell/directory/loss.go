@@ -180,7 +180,7 @@ func (t terms) allow(streams []adminapi.StreamStatus) (*adminapi.Millis, error) 
 	case unknown < 0:
 		return worst.Loss, nil
 	case !t.AcceptUnknown:
-		return nil, unknownLoss(streams[unknown])
+		return nil, t.unknownLoss(streams[unknown])
 	}
 	return nil, nil
 }
@@ -216,7 +216,7 @@ func tooMuchLoss(worst adminapi.StreamStatus, allowed time.Duration) error {
 	return err.Advise("Wait for %s to return, or accept the loss with --max-loss=%v. If it is up, `cellstone cell drain` loses nothing.", worst.Home, loss)
 }
 
-func unknownLoss(s adminapi.StreamStatus) error {
+func (t terms) unknownLoss(s adminapi.StreamStatus) error {
 	var reason, accepted string
 	switch {
 	case s.Damaged && s.OfJobs():
@@ -234,6 +234,10 @@ func unknownLoss(s adminapi.StreamStatus) error {
 	}
 	err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, "%s", reason)
 	err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)
+	if t.HomeWentBack {
+		return err.Advise("%s has gone back to older data and stays closed, so this will not change. "+
+			"Accept %s with --accept-unknown-loss, or go on from the older copy with `cellstone cell adopt %[1]s`.", s.Home, accepted)
+	}
 	return err.Advise("Wait for %s to return, or accept %s with --accept-unknown-loss.", s.Home, accepted)
 }
 

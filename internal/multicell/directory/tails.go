@@ -72,8 +72,14 @@ func logObstacle(s fleet.Span, t terms, sightings map[string]sighting) *adminapi
 	default:
 		why = "has yet to be compared with its home, and may have gone back to older data"
 	}
+	advice := "Accept that with --accept-unknown-loss."
+	if fault == logSilent && !k.IsLost() {
+		advice = "Bring " + k.Cell + " back, or accept that with --accept-unknown-loss."
+	} else if !t.HomeWentBack {
+		advice = "Wait for " + s.Home.Cell + " to return, or accept that with --accept-unknown-loss."
+	}
 	return adminapi.Errorf(adminapi.Refused, code, "%s for span %d of table %s, %s, so writes that waited could be lost", who, s.ID, s.Table, why).
-		Advise("Wait for the home or the keeper to return, or accept that with --accept-unknown-loss.")
+		Advise("%s", advice)
 }
 
 // noteLogFaults makes the possible loss unknown for each promoted span whose logs are not sound.

@@ -115,7 +115,7 @@ func (c *fleetView) addCell(status *adminapi.Status, member fleet.Cell) {
 	status.Nodes = append(status.Nodes, answer.nodes(summary.SilentState())...)
 	status.RepairBytes += answer.RepairBytes
 	status.Elections += answer.Elections
-	status.Problems = append(status.Problems, c.problemsIn(member.Name)...)
+	status.Problems = append(status.Problems, c.completeAdvice(member.Name, c.problemsIn(member.Name))...)
 	if !answer.silent || summary.Homes+summary.Standbys > 0 { // A cell that holds nothing may be gone for good.
 		status.Settled = status.Settled && answer.Settled && !answer.silent && member.Duty != ""
 	}

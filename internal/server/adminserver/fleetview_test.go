@@ -40,6 +40,19 @@ func silence(name string) func(*fleetView) {
 	}
 }
 
+func TestAHomeThatWentBackNamesTheFailoverThatWorks(t *testing.T) {
+	for unverified, want := range map[bool]string{false: "`cellstone cell failover west-1` to", true: "`cellstone cell failover west-1 --accept-unknown-loss` to"} {
+		c := healthyFleetView()
+		c.Streams[0].Unverified = unverified
+		home := c.cells["west-1"]
+		noteWaits(&home.Status, []fleet.Wait{{Code: fleet.CodeWentBack, Message: "run `cellstone cell failover west-1` to go on from the standby's copy"}})
+		c.cells["west-1"] = home
+		if problems := c.status().Problems; len(problems) == 0 || !strings.Contains(problems[0].Message, want) {
+			t.Errorf("got %+v, want %q", problems, want)
+		}
+	}
+}
+
 func TestACellThatOthersCanReachIsNotCalledOutOfReach(t *testing.T) {
 	for name, evidence := range map[string]func(*fleetView){
 		"the directory": func(c *fleetView) { c.Answered = []string{"west-1"} },

@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -14,6 +15,21 @@ func noteWaits(status *adminapi.Status, waits []fleet.Wait) {
 		status.Problems = append(status.Problems, adminapi.Problem{Code: w.Code, Message: w.Message})
 		status.Settled = status.Settled && w.Code == fleet.CodeUnregistered // A new cell has no home yet.
 	}
+}
+
+// completeAdvice adds a flag to the failover that a home which has gone back advises, if it would be refused without. The home
+// cannot know that its standby has started cold too, and cannot verify it while it is closed.
+func (c *fleetView) completeAdvice(home string, problems []adminapi.Problem) []adminapi.Problem {
+	if !slices.ContainsFunc(c.Streams, func(s adminapi.StreamStatus) bool { return s.Home == home && s.Unverified }) {
+		return problems
+	}
+	command := "`cellstone cell failover " + home
+	for i, p := range problems {
+		if p.Code == fleet.CodeWentBack {
+			problems[i].Message = strings.ReplaceAll(p.Message, command+"`", command+" --accept-unknown-loss`")
+		}
+	}
+	return problems
 }
 
 func isWait(p adminapi.Problem) bool {
