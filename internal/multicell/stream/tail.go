@@ -134,6 +134,9 @@ func (ts *Tails) Finish(t *actor.Task) (fleet.Cut, eval.Shipped, error) {
 	bounds, at := ts.span.Bounds(ts.span.Home), ts.cut.At
 	empty := eval.Effects{Meta: eval.Meta{Clock: at, Time: at}}
 	last := shipment{number: lastTailNumber, at: at, bounds: bounds, page: true, effects: eval.AppendEffects(nil, &empty)}
+	for _, b := range ts.cut.BoundaryEntries { // As in markComplete.
+		last.at = min(last.at, b.From-1)
+	}
 	err := ts.deliver(t, []*parsed{summarizeEffects(&last, &empty)})
 	return ts.cut, eval.Shipped{Bounds: bounds, Number: lastTailNumber}, err
 }
