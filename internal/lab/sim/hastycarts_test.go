@@ -22,8 +22,8 @@ import (
 
 const (
 	lostOrderAccepted Happening = "order missing after its loss was accepted"
-	booksBalanced     Happening = "books balanced with no repair"
-	booksRepaired     Happening = "books balanced by a repair"
+	booksBalanced     Happening = "books balanced"
+	booksRepaired     Happening = "imbalance found by a repair"
 )
 
 type hastySale struct {
@@ -45,7 +45,7 @@ type cartPromise struct {
 }
 
 func (o *hastyOperator) sellCarts() hastyPart {
-	if !o.chance(1.0 / 3) {
+	if !o.chance(0.25) && o.seed%10 != 0 { // Those seeds begin with a failover that drops orders.
 		return hastyPart{}
 	}
 	durable := o.chance(0.5)
@@ -61,6 +61,13 @@ func (o *hastyOperator) sellCarts() hastyPart {
 	}
 	s.selling = s.start(s.sell)
 	return hastyPart{steps: []func(*site){s.acceptLoss, s.tryRepair}, recover: s.openShards, check: s.check}
+}
+
+// require is must for a task, which cannot unwind the script.
+func (s *hastySale) require(holds bool, format string, args ...any) {
+	if !holds {
+		s.failf(format, args...)
+	}
 }
 
 // lostNothing reports whether every copy has so far kept all that it had stored.
@@ -125,8 +132,8 @@ func (s *hastySale) mustBeKept(c *cartCaller, d inventory.Driver, p cartPromise)
 		return
 	}
 	shard, _ := s.layout().ShardOf(p.cart.id)
-	s.must(s.acceptedAt[shard] > p.acked, "a shard has opened by itself, and cart %v is not %v: %v", p.cart.id, p.state, p.receipt)
-	s.must(!p.waited || !s.lostNothing(), "an order that waited for the standby was given up: %v", p.receipt)
+	s.require(s.acceptedAt[shard] > p.acked, "a shard has opened by itself, and cart %v is not %v: %v", p.cart.id, p.state, p.receipt)
+	s.require(!p.waited || !s.lostNothing(), "an order that waited for the standby was given up: %v", p.receipt)
 	s.note(lostOrderAccepted, nil)
 }
 
@@ -144,7 +151,7 @@ func (s *hastySale) accepting(shards []inventory.Shard, command func()) {
 // acceptLoss is `inventory reopen --accept-loss`. The operator leaves alone a shard that may be on old disks.
 func (s *hastySale) acceptLoss(in *site) {
 	for _, shard := range s.chronicle.Map.Shards() {
-		if shard.Cell != in.name || s.operator.wentBack[s.site(shard.Span.Home.Cell)] {
+		if shard.Cell != in.name || s.operator.wentBack[s.site(shard.Span.Home.Cell)] || !s.isClosed(shard.Shard) {
 			continue
 		}
 		s.accepting([]inventory.Shard{shard.Shard}, func() {
@@ -157,7 +164,18 @@ func (s *hastySale) acceptLoss(in *site) {
 	}
 }
 
-func (s *hastySale) tryRepair(in *site) { _ = s.repairFrom(in, s.chance(0.5), 10*time.Second) }
+func (s *hastySale) tryRepair(in *site) {
+	_ = s.repairFrom(in, s.chance(0.5) && slices.ContainsFunc(s.layout().Shards(), s.isClosed), 10*time.Second)
+}
+
+// isClosed keeps the operator from accepting a loss that no shard has reported, which would excuse one that opened unasked.
+func (s *hastySale) isClosed(shard inventory.Shard) (closed bool) {
+	s.inTask(func(t *actor.Task) {
+		c := s.newCaller(t, s.site(shard.Cell))
+		closed = inventory.CodeOf(c.inv.CheckOpen(c.driver(t, time.Second), shard)) == inventory.ShardClosed
+	})
+	return closed
+}
 
 // repairFrom is `inventory check --repair`, which must find nothing wrong while no data has been lost.
 func (s *hastySale) repairFrom(in *site, acceptsLoss bool, timeout time.Duration) (err error) {
@@ -172,8 +190,9 @@ func (s *hastySale) repairFrom(in *site, acceptsLoss bool, timeout time.Duration
 			report, err = c.inv.Repair(c.driver(t, timeout), func(table inventory.Table) iter.Seq2[kv.Item, error] { return c.scanRows(t, table) }, acceptsLoss)
 			s.operator.step("repair from %s, accepting a loss (%v): %+v, %v", in.name, acceptsLoss, report, err)
 			for _, found := range report.Imbalances {
-				s.must(found.Reason == "" || !s.lostNothing(), "P24: no data was lost, and a repair found %+v", found)
+				s.require(found.Reason == "" || !s.lostNothing(), "P24: no data was lost, and a repair found %+v", found)
 				s.mayRaise = s.mayRaise || found.Oversold > 0
+				s.note(booksRepaired, nil)
 			}
 			s.mayRaise = s.mayRaise || err != nil && !s.lostNothing()
 		})
@@ -210,18 +229,15 @@ func (s *hastySale) check() {
 		c := s.newCaller(t, s.cells[0])
 		for _, delivery := range s.deliveries { // One may have been lost with the only copy of its item.
 			duplicate, err := c.inv.AddStock(c.driver(t, patience), delivery.Item, delivery.Quantity, delivery.id)
-			s.must(duplicate || !s.lostNothing(), "P24: the repeat of %s was no duplicate: %v", delivery.id, err)
+			s.require(duplicate || !s.lostNothing(), "P24: the repeat of %s was no duplicate: %v", delivery.id, err)
 		}
 	})
-	if err := s.audit(); err == nil {
-		s.note(booksBalanced, nil)
-		return
-	} else if s.lostNothing() {
-		s.failf("P24: no data was lost, and %v", err)
+	if err := s.audit(); err != nil {
+		s.must(!s.lostNothing(), "P24: no data was lost, and %v", err)
+		s.await("a repair", func() error { return s.repairFrom(s.cells[0], false, patience) })
+		s.await("the audit after a repair", s.audit)
 	}
-	s.await("a repair", func() error { return s.repairFrom(s.cells[0], false, patience) })
-	s.await("the audit after a repair", s.audit)
-	s.note(booksRepaired, nil)
+	s.note(booksBalanced, nil)
 }
 
 // audit fails unless the inventory's own check passes, and each item's free units are those that no cart has.
@@ -239,7 +255,7 @@ func (s *hastySale) audit() (failure error) {
 		}
 		actor.Each(t, s.carts, func(t *actor.Task, cart *soldCart) {
 			found, err := c.inv.Cart(c.driver(t, patience), cart.id)
-			s.must(err == nil || inventory.CodeOf(err) == inventory.CartNotFound, "cart %v cannot be read: %v", cart.id, err)
+			s.require(err == nil || inventory.CodeOf(err) == inventory.CartNotFound, "cart %v cannot be read: %v", cart.id, err)
 			for _, line := range found.Units() {
 				left[line.Item] -= line.Quantity
 			}
@@ -247,7 +263,7 @@ func (s *hastySale) audit() (failure error) {
 		for _, item := range s.items {
 			stock, err := c.inv.Stock(c.driver(t, patience), item)
 			right := stock.Available == left[item] || s.mayRaise && stock.Available > left[item]
-			s.must(err == nil && stock.Exact && right, "P24: the books balance, %d of %s should be left, and a count gives %+v, %v", left[item], item, stock, err)
+			s.require(err == nil && stock.Exact && right, "P24: the books balance, %d of %s should be left, and a count gives %+v, %v", left[item], item, stock, err)
 		}
 	})
 	return failure

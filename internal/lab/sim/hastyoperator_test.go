@@ -19,8 +19,9 @@ import (
 // go back, any number of times. The operator never lies: a copy is forgotten only once listed, unless its cell is given up.
 
 const (
-	quickHastySeeds = 16
-	shortBacklog    = 8 << 10
+	quickHastySeeds  = 16
+	enoughHastySeeds = 500
+	shortBacklog     = 8 << 10
 )
 
 const (
@@ -39,7 +40,7 @@ func TestHastyOperatorSeeds(t *testing.T) {
 		lostExpiredListed, restartAdopted, cellGivenUp,
 	}
 	count := seedsToRun(quickHastySeeds)
-	if count != quickHastySeeds { // These are rarer.
+	if count == 1 || count >= enoughHastySeeds { // These are rarer. One seed only reports them.
 		wanted = append(wanted, lostJobListed, lostChangeListed, tableAltered, tableDropped, tableCreatedAgain, droppedWithRetired,
 			lostOrderAccepted, booksBalanced, booksRepaired)
 	}
