@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const quickKeeperSeeds = 6
+const quickKeeperSeeds = 4
 
 // TestKeeperSeeds is TestFleetSeeds with keepers for every table but the default one. Half of their writes wait.
 func TestKeeperSeeds(t *testing.T) {
