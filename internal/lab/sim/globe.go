@@ -169,7 +169,7 @@ func (g *globe) found() {
 	}
 	g.must(g.until(patience, func() bool { return len(g.chronicle.Map.Cells) == len(g.cells) }), "the cells did not register")
 	for _, table := range g.settings.tables {
-		g.insist(directory.MethodCreateTable, table)
+		g.insist(directory.MethodCreateTable, table.Whole())
 	}
 	g.settle()
 	g.every(2*time.Second, func() bool {

@@ -43,18 +43,23 @@ func runTables(seed uint64, trace io.Writer) Outcome {
 		faults, client := tempt(g), &staleClient{globe: g}
 		faults.often(time.Second, g.changeTable)
 		faults.often(50*ms, client.write)
-		g.wait(turmoil)
-		faults.over = true
-		g.heal()
-		g.wait(3 * time.Second)
-		g.shoppers.running = false // As in finish. Some fleets have too little backlog or memory to catch up under load.
-		for _, s := range g.destroyedCells() {
-			g.writeOff(s)
-		}
-		g.settle()
+		g.outlast(faults)
 		g.checkPolicy(changingTable)
 		g.dropTable(changingTable)
 	})
+}
+
+// outlast returns once the faults are over, and the fleet has settled.
+func (g *globe) outlast(faults *fate) {
+	g.wait(turmoil)
+	faults.over = true
+	g.heal()
+	g.wait(3 * time.Second)
+	g.shoppers.running = false // As in finish. Some fleets have too little backlog or memory to catch up under load.
+	for _, s := range g.destroyedCells() {
+		g.writeOff(s)
+	}
+	g.settle()
 }
 
 // changeTable keeps the table's standbys, so that a cell can still be destroyed.
@@ -70,6 +75,10 @@ func (g *globe) changeTable() {
 			LagLimit: new(pick[adminapi.Millis](g.dice, 0, 3000)), Feed: new(pick[adminapi.Millis](g.dice, 0, 2000)),
 		}
 	}
+	g.commandTables(method, request, what)
+}
+
+func (g *globe) commandTables(method string, request any, what Happening) {
 	call(g.directory, method, request, actor.Timeout, func(_ json.RawMessage, err error) {
 		if g.tracef(nil, "%s %+v: %v", method, request, err); err == nil && what != "" {
 			g.note(what, nil)
