@@ -71,9 +71,9 @@ type conn struct {
 }
 
 // run dials the node, serves the connection, and returns why it ended.
-func (c *conn) run(ctx context.Context, n *node, hello wire.Hello) error {
+func (c *conn) run(ctx context.Context, n *node, dial wire.DialFunc, hello wire.Hello) error {
 	r := c.router
-	dialed := r.open(ctx, n, hello)
+	dialed := r.open(ctx, n, dial, hello)
 	if dialed.err != nil {
 		return dialed.err
 	}

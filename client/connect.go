@@ -34,13 +34,13 @@ type overdueDial struct {
 }
 
 // open dials a node, and returns the result of that dial or of the node's overdue one, whichever is first.
-func (r *router) open(ctx context.Context, n *node, hello wire.Hello) dialResult {
+func (r *router) open(ctx context.Context, n *node, dial wire.DialFunc, hello wire.Hello) dialResult {
 	dialCtx, cancel := context.WithTimeout(r.lifetime, slowConnectTimeout)
 	own := make(chan dialResult, 1)
 	r.goroutines.Go(func() {
 		defer cancel()
 		start := time.Now()
-		socket, cellTime, err := wire.ConnectStamped(wire.WithClock(dialCtx, r.ids.clock.wall), r.dial, n.addr, hello)
+		socket, cellTime, err := wire.ConnectStamped(wire.WithClock(dialCtx, r.ids.clock.wall), dial, n.addr, hello)
 		own <- dialResult{socket, err, time.Since(start), clockCorrection{kv.Timestamp(cellTime), time.Now()}}
 	})
 

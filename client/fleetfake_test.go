@@ -35,6 +35,7 @@ type fleetCell struct {
 	rangeSize keyspace.Position
 	roundTrip time.Duration
 	silent    bool    // What is sent to it is lost.
+	cut       bool    // Likewise, unless it comes through another cell.
 	refusal   kv.Code // Of every command.
 	lag       time.Duration
 	clock     kv.Timestamp
@@ -49,6 +50,8 @@ type fleetCell struct {
 
 	commands []kv.Command
 	locates  int
+	tunnels  int // That it was asked for.
+	tunneled int // The frames that have come through one.
 }
 
 // homed returns a span whose copies have IDs that depend on its cells and its start.
@@ -133,15 +136,32 @@ func (f *fakeFleet) dial(ctx context.Context, addr string) (net.Conn, error) {
 
 func (f *fakeFleet) serve(name, addr string, conn net.Conn) {
 	hello, err := wire.ReadHello(conn)
+	relay := ""
+	if hello.Tunnel {
+		f.with(name, func(c *fleetCell) {
+			if c.tunnels++; !c.cut {
+				f.send(c, conn, 0, wire.Frame(wire.KindWelcome, nil))
+			}
+		})
+		relay, addr = name, hello.RelayTo
+		name, _, _ = strings.Cut(addr, "/")
+		hello, err = wire.ReadHello(conn)
+	}
 	if err == nil && hello.CellID != "" && hello.CellID != "id-"+name {
 		f.t.Errorf("%s was taken for a node of %s", addr, hello.CellID)
 	}
-	f.with(name, func(c *fleetCell) { f.send(c, conn, 0, wire.Frame(wire.KindWelcome, nil)) })
-	for kind, body, err := wire.ReadFrame(conn); err == nil; kind, body, err = wire.ReadFrame(conn) {
+	for kind, body := wire.KindHello, []byte(nil); err == nil; kind, body, err = wire.ReadFrame(conn) {
 		f.with(name, func(c *fleetCell) {
-			if kind == wire.KindLocate {
+			if relay != "" {
+				c.tunneled++
+			}
+			switch {
+			case relay == "" && c.cut, relay != "" && f.cells[relay].silent:
+			case kind == wire.KindHello:
+				f.send(c, conn, 0, wire.Frame(wire.KindWelcome, nil))
+			case kind == wire.KindLocate:
 				f.send(c, conn, 0, wire.JSONFrame(wire.KindRoutes, c.locate(name, body)))
-			} else if !c.silent {
+			case !c.silent:
 				f.answer(c, name, addr, conn, body)
 			}
 		})

@@ -151,6 +151,9 @@ func (r *router) askOtherCopy(q *rangeQueue, other place, l lookup, now time.Tim
 
 // ask sends a lookup to a node, unless the node has yet to answer one with the same ID. n may be nil.
 func (r *router) ask(n *node, l lookup, now time.Time) {
+	if n != nil {
+		r.watchPath(n, now)
+	}
 	c := r.connect(n, now)
 	if c == nil {
 		return

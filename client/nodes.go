@@ -70,6 +70,7 @@ type cellState struct {
 	turn   int // The index of the node that nextNode last returned.
 
 	informant *node // The node that last answered a search. It may be nil.
+	detour    detour
 
 	// These fields are safe for concurrent use.
 	lastFailure sharedReason // Of any of the cell's nodes.

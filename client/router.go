@@ -199,7 +199,8 @@ func (r *router) connect(n *node, now time.Time) *conn {
 	c.entry = r.conns.PushBack(c)
 	n.conn = c
 	hello := wire.Hello{Purpose: wire.ForClient, Token: r.token, CellID: n.cell.id}
-	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n, hello)) })
+	dial := r.dialVia(n.cell.detour.relay, hello)
+	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n, dial, hello)) })
 	return c
 }
 

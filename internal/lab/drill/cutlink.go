@@ -20,6 +20,7 @@ var cutLink = Drill{
 	Scenes: []Scene{
 		{Name: "inside-cells", play: cutLinksInsideCells},
 		{Name: "between-cells", play: cutLinksBetweenCells},
+		{Name: "two-cells", play: cutTwoCellsApart},
 	},
 }
 
@@ -50,6 +51,13 @@ func cutLinksBetweenCells(s *stage) {
 		}
 		s.serveThroughCutLinks(s.Duration)
 	}
+}
+
+// cutTwoCellsApart leaves two cells, and their callers, only the way through a third.
+func cutTwoCellsApart(s *stage) {
+	one := s.anyHome()
+	s.sever(one, pick(s.dice, s.cellsBut(one)))
+	s.serveThroughCutLinks(pastEveryLease)
 }
 
 func (s *stage) cutOneLink(a, b string) {

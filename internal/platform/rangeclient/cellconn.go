@@ -46,7 +46,8 @@ type cellConn struct {
 	results    []endedCall // Whose callbacks have yet to run.
 	delivering bool
 
-	checks checkPace
+	checks     checkPace
+	roundabout string // The node of a third cell through which new links go, or "".
 }
 
 func newCellConn(ctx context.Context, cfg Config, cell string, totals *[classCount]atomic.Int64) *cellConn {
@@ -148,9 +149,12 @@ func (o *cellConn) tend() {
 	defer o.mu.Unlock()
 	now := time.Now()
 	o.resolved(cellID, addrs)
+	stranded := o.holding && o.isSilent(now) // No call has a link, whose silence would start a check.
 	for _, k := range o.links {
 		if k.probe(now); k.dead(now) {
 			o.hangUp(k, "it has stopped answering")
+		} else if k.failed.IsZero() && len(k.questions) > 0 && k.quietFor(now) > checkPathAfter && (stranded || o.missesRoundabout(k)) {
+			o.findAnotherPath(k, now)
 		}
 	}
 	for _, p := range o.rangeCalls {
@@ -200,7 +204,9 @@ func (o *cellConn) doubt(p *rangeCall, now time.Time) {
 	quiet := o.quietFor(p.link, now)
 	if p.link.quietFor(now) > checkPathAfter {
 		// Only this connection counts here, because the other class may already be reaching the node through a relay.
-		o.checkPath(p.link.line, now)
+		if o.findAnotherPath(p.link, now); p.ended || p.link == nil {
+			return
+		}
 	}
 	leader := o.routeTable.stretch(p).LeaderAddr()
 	switch replaced := leader != "" && leader != p.link.addr; {

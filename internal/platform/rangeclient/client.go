@@ -35,6 +35,9 @@ type Config struct {
 	// If it is nil, every connection is direct. It is called on any goroutine.
 	Relays func() []string
 
+	// ThirdCells, if set, returns some addresses for each cell that may relay a connection to a given one. It is called on any goroutine.
+	ThirdCells func(to string) [][]string
+
 	// FleetID, if set, names the only fleet whose nodes may answer, or returns "" for any. It must not wait.
 	FleetID func() string
 }

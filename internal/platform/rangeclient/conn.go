@@ -34,6 +34,7 @@ func (o *cellConn) connect(l line, now time.Time) *link {
 	}
 	maps.DeleteFunc(o.links, func(_ line, k *link) bool { return !k.failed.IsZero() && now.Sub(k.failed) >= redialPause })
 	ctx, k := o.newLink(l)
+	k.relay, k.checked = o.roundabout, now
 	go o.run(ctx, k, o.hello())
 	return k
 }
@@ -59,7 +60,7 @@ func (o *cellConn) hello() wire.Hello {
 // run ends when the link is hung up, or the range client's context ends.
 func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello) {
 	dialCtx, cancel := context.WithTimeout(ctx, slowConnectTimeout)
-	conn, err := o.dial(dialCtx, k.addr, hello)
+	conn, err := o.dial(dialCtx, k.addr, k.relay, hello)
 	cancel()
 	if err != nil {
 		o.fail(k, err)
@@ -68,11 +69,14 @@ func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello) {
 	o.serve(ctx, k, conn)
 }
 
-// dial opens a connection, and notes how long that took. The caller does not hold o.mu.
-func (o *cellConn) dial(ctx context.Context, addr string, hello wire.Hello) (net.Conn, error) {
+// dial opens a connection, and notes how long that took. The relay may be empty. The caller does not hold o.mu.
+func (o *cellConn) dial(ctx context.Context, addr, relay string, hello wire.Hello) (net.Conn, error) {
+	if relay != "" {
+		addr, hello.RelayTo = relay, addr
+	}
 	began := time.Now()
 	conn, err := wire.Connect(ctx, o.cfg.Dial, addr, hello)
-	if err == nil {
+	if err == nil && relay == "" { // A relay's two handshakes take long on any link.
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.checks.noteDial(time.Since(began), time.Now())

@@ -8,6 +8,9 @@ package rangeclient
 // target and copies bytes in both directions (see wire.Hello.RelayTo). Urgent commands, on which leases and the permits of
 // tasks depend, also try a node of the target's cell, in case the target has lost its route to the caller's whole cell.
 //
+// If the link between two whole cells is cut, the relay is a node of a third. It is then tried for every line to that cell, so
+// that the lines need not each find the cut by themselves. See journal/6331-round-a-cut-between-cells.md.
+//
 // A node that is slow must not be taken for a link that is cut, because changing the path interrupts the commands that are
 // in flight. So silence alone changes nothing. It starts a path check, which dials the target again, first directly and
 // a little later through relays, as in RFC 8305 ("Happy Eyeballs"). A slow or paused node delays every path equally, so
@@ -30,11 +33,11 @@ const (
 	// 200 ms) and than a TLS dial between regions, so neither a dead leader nor a new connection causes a check.
 	checkPathAfter = 400 * time.Millisecond
 
-	// relayHeadStart is the delay between the dials of one path check. RFC 8305 recommends 250 ms.
-	relayHeadStart = 250 * time.Millisecond
-
 	// maxRelays is how many nodes of its own cell one path check tries, since any of them may be dead too.
 	maxRelays = 3
+
+	// maxThirdCells is how many other cells one path check tries.
+	maxThirdCells = 2
 
 	// idleWait is how long a healthy relayed connection is given to finish its commands before a direct one replaces it.
 	idleWait = time.Second
@@ -52,8 +55,16 @@ func (o *cellConn) checkPath(l line, now time.Time) {
 		return
 	}
 	hello, slowness, neighbors := o.hello(), o.checks.slowness(now), o.routeTable.seeds
+	roundabout, isCellCut := o.roundabout, o.roundabout != "" || o.isSilent(now)
 	go func() {
-		found := o.dialAnyPath(l.addr, o.relaysFor(l, neighbors), hello, slowness)
+		var far []string
+		if isCellCut {
+			far = o.thirdCellRelays(roundabout)
+		}
+		found := o.dialAnyPath(l.addr, o.relaysFor(l, neighbors, far), hello, slowness)
+		if found.conn != nil {
+			o.notePath(found.relay, slices.Contains(far, found.relay))
+		}
 		pause := minCheckPause
 		if found.conn != nil {
 			switched := o.switchPath(l, found)
@@ -67,6 +78,57 @@ func (o *cellConn) checkPath(l line, now time.Time) {
 	}()
 }
 
+// isSilent reports whether no node of the cell has been heard from lately. The caller holds o.mu.
+func (o *cellConn) isSilent(now time.Time) bool {
+	for _, k := range o.links {
+		if k.failed.IsZero() && now.Sub(k.heard) < checkPathAfter {
+			return false
+		}
+	}
+	return true
+}
+
+// thirdCellRelays returns a node of each of a few third cells, after the one that is in use, if any is.
+func (o *cellConn) thirdCellRelays(inUse string) (relays []string) {
+	if inUse != "" {
+		relays = append(relays, inUse)
+	}
+	if o.cfg.ThirdCells != nil {
+		for _, addrs := range pick(o.cfg.ThirdCells(o.cell), maxThirdCells) {
+			relays = append(relays, pick(addrs, 1)...)
+		}
+	}
+	return relays
+}
+
+func pick[T any](items []T, n int) []T {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items[:min(len(items), n)]
+}
+
+// notePath takes the winner of a path check as the way for the cell's new links.
+func (o *cellConn) notePath(relay string, isInThirdCell bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.roundabout = ""; isInThirdCell {
+		o.roundabout = relay
+	}
+}
+
+func (o *cellConn) missesRoundabout(k *link) bool {
+	return o.roundabout != "" && k.relay != o.roundabout
+}
+
+// findAnotherPath acts on a link whose node is overdue. The caller holds o.mu.
+func (o *cellConn) findAnotherPath(k *link, now time.Time) {
+	if o.missesRoundabout(k) {
+		o.hangUp(k, "the link to its cell is cut")
+	} else {
+		o.checkPath(k.line, now)
+	}
+}
+
 // checkIfHealed starts a path check for a relayed link now and then, so that it returns to the direct path. The caller holds o.mu.
 func (o *cellConn) checkIfHealed(k *link, now time.Time) {
 	if k.relay != "" && now.Sub(k.checked) > checkPause {
@@ -76,62 +138,26 @@ func (o *cellConn) checkIfHealed(k *link, now time.Time) {
 }
 
 // relaysFor chooses the relays for one path check, in the order in which to try them. Neighbors are nodes of the target's cell.
-func (o *cellConn) relaysFor(l line, neighbors []string) []string {
-	pick := func(addrs []string, n int) []string {
-		addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == l.addr })
-		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-		return addrs[:min(len(addrs), n)]
+// The far relays follow one of the caller's own cell, which is much nearer if only one node's link is cut.
+func (o *cellConn) relaysFor(l line, neighbors, far []string) []string {
+	others := func(addrs []string) []string {
+		return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == l.addr })
 	}
 	own := o.cfg.Relays()
-	relays := pick(own, maxRelays)
+	relays := pick(others(own), maxRelays)
 	if l.class == urgent && !slices.Contains(own, l.addr) {
-		relays = append(relays, pick(neighbors, 1)...)
+		relays = append(relays, pick(others(neighbors), 1)...)
 	}
-	return relays
+	return slices.Insert(relays, min(1, len(relays)), far...)
 }
 
 // dialAnyPath returns the first path to addr on which the node accepts the hello, or a zero path if there is none.
-func (o *cellConn) dialAnyPath(addr string, relays []string, hello wire.Hello, slowness time.Duration) path {
-	candidates := append([]string{""}, relays...)
-
+func (o *cellConn) dialAnyPath(addr string, relays []string, hello wire.Hello, slowness time.Duration) (found path) {
 	ctx, cancel := context.WithTimeout(o.ctx, connectTimeout+slowness)
 	defer cancel()
-	results := make(chan path)
-	for i, relay := range candidates {
-		go func() {
-			select {
-			case <-time.After(time.Duration(i) * (relayHeadStart + slowness)):
-				results <- o.dialPath(ctx, addr, relay, hello)
-			case <-ctx.Done():
-				results <- path{}
-			}
-		}()
-	}
-	var first path
-	for range candidates {
-		switch result := <-results; {
-		case result.conn == nil:
-		case first.conn == nil:
-			first = result
-			cancel()
-		default:
-			result.conn.Close()
-		}
-	}
-	return first
-}
-
-func (o *cellConn) dialPath(ctx context.Context, addr, relay string, hello wire.Hello) path {
-	firstHop := addr
-	if relay != "" {
-		firstHop = relay
-		hello.RelayTo = addr
-	}
-	conn, err := o.dial(ctx, firstHop, hello)
-	if err != nil {
-		return path{}
-	}
-	return path{conn: conn, relay: relay}
+	found.conn, found.relay, _ = wire.Race(ctx, append([]string{""}, relays...), wire.HeadStart+slowness,
+		func(ctx context.Context, relay string) (net.Conn, error) { return o.dial(ctx, addr, relay, hello) })
+	return found
 }
 
 // switchPath moves a line to the path that a check found if that is better than the present one, and otherwise closes it.

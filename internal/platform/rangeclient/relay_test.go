@@ -142,3 +142,51 @@ func TestPathChecksLeaveASaturatedLinkToTheCommands(t *testing.T) {
 		}
 	})
 }
+
+// Each node in turn leads, so the lines to most of them are first used during the cut.
+func TestCommandsGoThroughAThirdCellWhileTwoCellsAreCutApart(t *testing.T) {
+	story(t, 80*time.Millisecond, func(t *testing.T, f *farCell) {
+		cfg := f.cfg
+		cfg.ThirdCells = func(string) [][]string { return [][]string{{"north"}, {"south"}} }
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		f.Client = New(ctx, cfg) // It knows no route yet.
+		serveWithin := func(limit time.Duration, when string) {
+			began := time.Now()
+			for _, kind := range []kv.OpKind{kv.Call, kv.Control} {
+				if r := <-f.send(kind, 1, 0); r.Code != kv.OK {
+					wantCode(t, <-f.send(kind, 1, 0), kv.OK)
+				}
+			}
+			if took := time.Since(began); took > limit {
+				t.Errorf("%s, two commands took %v", when, took)
+			}
+		}
+		setCut := func(cut bool) { f.with(func() { f.cut["a"], f.cut["b"], f.cut["c"], f.cutOff = cut, cut, cut, cut }) }
+		setCut(true)
+		serveWithin(2*time.Second, "after the cut")
+		for _, leader := range []string{"b", "c"} {
+			f.with(func() { f.leader, f.term = leader, f.term+1 })
+			serveWithin(time.Second, "at a new leader")
+		}
+
+		o := f.cellConn("far")
+		o.mu.Lock()
+		relay := o.roundabout
+		o.mu.Unlock()
+		f.with(func() { f.silent[relay] = true })
+		serveWithin(4*time.Second, "after the relay died")
+
+		setCut(false)
+		for end := time.Now().Add(2 * checkPause); time.Now().Before(end); {
+			serveWithin(time.Second, "as the cut healed")
+		}
+		f.with(func() { f.relayed = 0 })
+		serveWithin(time.Second, "afterwards")
+		f.with(func() {
+			if f.relayed > 0 {
+				t.Error("commands were still relayed long after the cut had healed")
+			}
+		})
+	})
+}

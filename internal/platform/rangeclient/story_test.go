@@ -116,7 +116,7 @@ func (f *farCell) serve(name string, conn net.Conn) {
 	go f.trickle(conn, replies)
 	hello, err := wire.ReadHello(conn)
 	relayed := hello.RelayTo != ""
-	viaOwnCell := name == "relay"
+	relay, viaOwnCell := name, name == "relay"
 	if relayed {
 		name = hello.RelayTo
 	}
@@ -131,7 +131,7 @@ func (f *farCell) serve(name string, conn net.Conn) {
 			if relayed && kind == wire.KindCommands {
 				f.relayed++
 			}
-			if !f.silent[name] && (relayed && !(viaOwnCell && f.cutOff) || !f.cut[name]) {
+			if !f.silent[name] && !f.silent[relay] && (relayed && !(viaOwnCell && f.cutOff) || !f.cut[name]) {
 				replies <- reply{f.answer(name, kind, body), time.Now().Add(f.roundTrip)}
 			}
 		})

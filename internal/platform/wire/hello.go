@@ -103,7 +103,8 @@ type Hello struct {
 	Spare        bool   `json:"spare,omitempty"`
 
 	// RelayTo, if set, asks the node to pass the connection on to the node at this address, which the dialer cannot
-	// reach directly. Cell and CellID then describe that node. It goes only with ForAgent.
+	// reach directly. Cell and CellID then describe that node. With ForClient it needs Tunnel, and leads only to
+	// a node of the cell that has CellID.
 	RelayTo string `json:"relay_to,omitempty"`
 
 	// Tunnel, with RelayTo, asks the node to say no hello to the target. The dialer then opens the connection itself.

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// detourHeadStart is the delay between the dials of one connection. RFC 8305 recommends 250 ms.
-	detourHeadStart = 250 * time.Millisecond
-
 	// maxDetours is how many other nodes one dial tries, since any of them may be dead too.
 	maxDetours = 3
 
@@ -84,7 +81,7 @@ func (d *detourDialer) dial(ctx context.Context, addr string) (net.Conn, error) 
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(detourHeadStart):
+		case <-time.After(wire.HeadStart):
 			if errors.Is(directErr, syscall.ECONNREFUSED) { // A hung relay must not delay the news that a node has stopped.
 				return nil, directErr
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A fakePath answers a dial after a delay.
@@ -79,7 +80,7 @@ func TestDialingAStoppedNodeIsQuickAndSparesTheRelays(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if took := time.Since(began); took > detourHeadStart || hung.dials.Load() != 1 {
+		if took := time.Since(began); took > wire.HeadStart || hung.dials.Load() != 1 {
 			t.Errorf("100 dials took %v, and %d tunnels", took, hung.dials.Load())
 		}
 	})

@@ -190,8 +190,8 @@ func (d *listeners) check(hello wire.Hello, grant access.Grant, unproven error) 
 		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
 	case !grant.Node && hello.Purpose != wire.ForClient:
 		return wire.RejectForbidden, tooWeak(adminapi.NeedNode)
-	case hello.RelayTo != "" && hello.Purpose != wire.ForAgent:
-		return wire.RejectForbidden, "only the internal commands of another node can be relayed"
+	case hello.RelayTo != "" && hello.Purpose != wire.ForAgent && (isPeer || !hello.Tunnel):
+		return wire.RejectForbidden, "only the internal commands of another node can be relayed, and a client may ask for a tunnel"
 	case d.isForeign(hello.Fleet):
 		return wire.RejectWrongNode, inAnotherFleet
 	case hello.RelayTo != "":

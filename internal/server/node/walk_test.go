@@ -373,4 +373,35 @@ func walkRelay(t *testing.T, c *secureCell, callers map[string]caller) {
 			t.Errorf("a relay for a node as %s: got %q, want %q", purpose, got, want)
 		}
 	}
+	walkTunnels(t, c)
+}
+
+// A client's tunnel leads only to a node of the fleet, and gives it no rights there.
+func walkTunnels(t *testing.T, c *secureCell) {
+	stranger, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer stranger.Close()
+	status, err := adminapi.Client{Addr: c.nodes["a"].addr, Token: c.admin}.Status(deadline(t))
+	must(t, err)
+	cellID, target := status.Cells[0].ID, c.nodes["c"].addr
+	secure := wire.Secured(wire.DialTCP, c.pin.Config())
+	for _, refused := range []wire.Hello{
+		{Token: c.admin, CellID: cellID, RelayTo: stranger.Addr().String()}, {Token: c.admin, CellID: "another", RelayTo: target},
+		{Token: c.admin, RelayTo: target}, {Token: "wrong", CellID: cellID, RelayTo: target},
+	} {
+		refused.Purpose, refused.Tunnel = wire.ForClient, true
+		if got, _ := hello(t, secure, c.nodes["a"].addr, refused); got == "" {
+			t.Errorf("there is a tunnel to %s in the cell %q", refused.RelayTo, refused.CellID)
+		}
+	}
+	stranger.SetDeadline(time.Now().Add(10 * time.Millisecond))
+	if _, err := stranger.Accept(); err == nil {
+		t.Error("a node dialed an address that is no node's")
+	}
+	tunnel := wire.Secured(func(ctx context.Context, addr string) (net.Conn, error) {
+		return wire.Connect(ctx, wire.DialTCP, c.nodes["a"].addr, wire.Hello{Purpose: wire.ForClient, Token: c.admin, CellID: cellID, RelayTo: addr, Tunnel: true})
+	}, c.pin.Config())
+	if got, _ := hello(t, tunnel, target, wire.Hello{Purpose: wire.ForClient}); got != wire.RejectToken {
+		t.Errorf("through a tunnel, a hello with no token got %q", got)
+	}
 }
