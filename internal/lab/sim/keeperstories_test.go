@@ -409,6 +409,8 @@ func TestStoryTheLogOfAForgottenCellIsKeptForOneSalvage(t *testing.T) {
 	tellOfKeepers(t, settings, func(sc *scene) {
 		keeper := *sc.span().Keeper
 		third := sc.site(keeper.Cell)
+		sc.shoppers.running = false // The cell is a home too, and is forgotten with no salvage.
+		sc.wait(3 * time.Second)
 		sc.leaveTail(nothing)
 		third.each((*machine).cutPower)
 		sc.routes.heal()
