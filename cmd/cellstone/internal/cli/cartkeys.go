@@ -44,6 +44,9 @@ func cartKeyFlags(cmd *cobra.Command) *cartKeys {
 	}
 	withKey := func(name, usage string, op func(key string) client.Op) {
 		flags.Func(name, usage, func(key string) error {
+			if key == "" {
+				return errors.New("give a key")
+			}
 			k.steps = append(k.steps, keyStep{op: func(...client.Option) client.Op { return op(key) }})
 			return nil
 		})
