@@ -69,6 +69,9 @@ func runSale(seed uint64, trace io.Writer, durable bool, waitOut func(*cartSale,
 		if durable {
 			s.inTask(s.makeShardsDurable)
 		}
+		if settings.keepers {
+			s.endOnceAKeeperIsOverruled()
+		}
 		selling := s.start(s.sell)
 		faults := tempt(g)
 		faults.blows = append(faults.blows, slices.Repeat([]blow{(*fate).splitBrain}, 1+len(faults.blows)/8)...)

@@ -3,11 +3,13 @@ package sim
 import (
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -15,7 +17,10 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const cartInFeed Happening = "orders that a feed showed"
+const (
+	cartInFeed          Happening = "orders that a feed showed"
+	cartKeeperOverruled Happening = "sales that ended as a keeper was overruled"
+)
 
 // These are the runs of TestCartSeeds with a durable inventory. Whatever any answer or the feed has shown of a finished cart must last.
 func TestDurableCartSeeds(t *testing.T) {
@@ -34,6 +39,19 @@ func (s *cartSale) makeShardsDurable(t *actor.Task) {
 		s.must(err == nil, "shard %v did not become durable: %v", shard, err)
 	}
 	s.durableCells = s.layout().Cells
+}
+
+// endOnceAKeeperIsOverruled ends the run if an operator fails the inventory over without a keeper's log. That may drop writes
+// that waited, so no promise holds until a repair. TestHastyOperatorSeeds goes on from there.
+func (s *cartSale) endOnceAKeeperIsOverruled() {
+	for _, span := range s.chronicle.Map.Spans {
+		_, _, ofInventory := inventory.SplitTableName(span.Table)
+		if ofInventory && slices.ContainsFunc(span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Uncertain }) {
+			s.note(cartKeeperOverruled, nil)
+			panic(stopped{})
+		}
+	}
+	s.after(50*ms, s.endOnceAKeeperIsOverruled)
 }
 
 // customerIn returns a customer whose keys are in a shard.
