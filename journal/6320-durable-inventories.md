@@ -41,6 +41,8 @@ They depart from the design in four ways.
 - A ttl is required. With a default, a cancel would have extended a day's limit to 30 days in silence.
 - The order stores a digest of the operations, so a repeat with another payment is `cart_id_reused`, and no duplicate.
 
+An independent test found that a key whose delete was unconfirmed read as missing. A deleted row has no version, so each change of a customer's keys now also writes a stamp, which such a read waits for.
+
 ## What the seeds found
 
 Of 200 seeds of whole fleets, three failed. None lost an order.
@@ -54,6 +56,6 @@ Of 200 seeds of whole fleets, three failed. None lost an order.
 ## What remains
 
 - Seed 69 hints at a real gap: units that were granted to such a forgotten cell's shard have no keeper, and a check reports `unknown_cell`. It was not reproduced with a client that knows only what nodes tell it.
-- A read of a customer's key waits for a new value to be confirmed, but not for a delete.
+- The setting cannot be turned off while a shard's standby is dead, as in a fleet of two cells, since that standby would still reopen with no replay. A generation in the row, which a reopening compares with the map's, should allow it.
 - Redis has no commands for a customer's keys.
 - No drill plays a durable inventory.

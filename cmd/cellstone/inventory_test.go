@@ -95,6 +95,7 @@ func TestADurableInventoryGoesOnAfterAFailover(t *testing.T) {
 	sh.ok("cart", "place", durable, "mug=2")
 
 	sh.ok("dev", "kill", "east-1")
+	sh.run("inventory", "reopen", "default", "east-1").exits(3)
 	sh.insist("cell", "failover", "east-1", "--max-loss=1h")
 	sh.insist("cart", "place", held, "mug=4")
 	sh.ok("cart", "get", plain).has(`{"state": "placed"}`)

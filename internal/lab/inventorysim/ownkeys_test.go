@@ -2,6 +2,7 @@ package inventorysim
 
 import (
 	"strconv"
+	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
@@ -48,4 +49,23 @@ func (ck *checker) checkLimits(shards map[inventory.Shard]rows) {
 			ck.w.failf("invariant 2: %s is %+v, with %d orders", key, row, orders[key])
 		}
 	}
+}
+
+func TestAKeyIsNotShownAsGoneUntilTheStandbyHasItsDelete(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 100)
+		st.requireCode("", st.inv.SetDurable(st.driver(), east, true, true))
+		order, payment := st.newCart(east, mugs(1)), []byte("payment")
+		pay := inventory.KeyOp{Customer: "ann", Op: kv.Op{Kind: kv.Put, Key: payment, Value: []byte("1"), TTL: 24 * time.Hour}}
+		st.requireCode("", errorIn(st.inv.Place(st.driver(), order.id, order.lines, order.order, false, pay)))
+
+		st.stalled[st.shard(east)], order.cancelSent = st.now+time.Minute, true
+		refund := inventory.KeyOp{Customer: "ann", Op: kv.Op{Kind: kv.Delete, Key: payment}}
+		st.requireCode(inventory.Unknown, errorIn(st.inv.Cancel(st.driver(), order.id, false, refund)))
+		st.requireCode(inventory.Unavailable, errorIn(st.inv.Key(st.driver(), "east", "ann", payment)))
+		st.requireCode("", errorIn(st.inv.Key(st.driver(), "east", "bob", payment)))
+		st.task.Sleep(time.Minute)
+		row, err := st.inv.Key(st.driver(), "east", "ann", payment)
+		st.require(err == nil && !row.Found, "once the standby had the delete, a read gave %+v, %v", row, err)
+	})
 }

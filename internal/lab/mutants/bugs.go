@@ -59,8 +59,8 @@ var Bugs = []Bug{
 		Carts: true,
 		edits: []edit{{
 			file: "internal/multicell/shardkeeper/reopen.go",
-			old:  `case failure.Code == "unreachable":`,
-			new:  "case failed:\nreturn nil, nil\ncase false:",
+			old:  "case failure.Code == actor.CodeUnreachable:",
+			new:  "case failed:\nreturn fleet.ShardSalvagePage{}, nil\ncase false:",
 		}},
 	},
 	{

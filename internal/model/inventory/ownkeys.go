@@ -56,6 +56,7 @@ func (c call) storedOps(id CartID, keys []KeyOp) (ops []kv.Op, _ error) {
 	}
 	size := 0
 	for _, k := range keys {
+		assert(k.Customer == keys[0].Customer, "a cart has one customer")
 		if own, err := c.layout.ShardOfCustomer(id.Cell, k.Customer); err != nil {
 			return nil, err
 		} else if own != shard {
@@ -73,8 +74,12 @@ func (c call) storedOps(id CartID, keys []KeyOp) (ops []kv.Op, _ error) {
 	if size > MaxKeyBytes {
 		return nil, failf(BadRequest, "the values of a cart's keys have at most %d bytes, not %d", MaxKeyBytes, size)
 	}
-	return ops, nil
+	stamp := kv.Op{Kind: kv.Put, Key: shard.stampKey(keys[0].Customer), TTL: MaxKeyTTL}
+	return append(ops, stamp), nil
 }
+
+// stampKey is written with every change of a customer's keys. Its version stands in for that of a key that is gone.
+func (s Shard) stampKey(customer string) []byte { return s.key(rowOwn, customer, "/") }
 
 func checkKeyOp(op kv.Op, now kv.Timestamp) error {
 	keepsExpiry := op.Kind == kv.Add && op.If.Test != kv.Always && op.If.Test != kv.IfAbsent
@@ -110,7 +115,8 @@ func errConditionFailed(keys []KeyOp, index int) error {
 	return e
 }
 
-// Key reads one of a customer's keys in a cell. A durable shard shows a value only once no failover can drop it.
+// Key reads one of a customer's keys in a cell. A durable shard shows a value, or that there is none, only once no failover
+// can undo that.
 func (inv *Inventory) Key(d Driver, cell, customer string, name []byte) (found kv.Item, _ error) {
 	c := inv.begin(d)
 	shard, err := c.layout.ShardOfCustomer(cell, customer)
@@ -122,14 +128,19 @@ func (inv *Inventory) Key(d Driver, cell, customer string, name []byte) (found k
 		return found, err
 	}
 	err = c.persist(func() error {
-		result, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(get(key), get(shard.key(rowDurable)))})
+		result, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(get(key), get(shard.stampKey(customer)), get(shard.key(rowDurable)))})
 		if err != nil {
 			return err
 		}
-		if found = result.Items[1]; !result.Items[2].Found || !found.Found {
+		found = result.Items[1]
+		witness, row := key, found
+		if !found.Found {
+			witness, row = shard.stampKey(customer), result.Items[2]
+		}
+		if !result.Items[3].Found || !row.Found {
 			return nil
 		}
-		return c.checkConfirmed(shard, []kv.Op{{Kind: kv.Check, Key: key, If: hasVersion(found.Version)}}, key)
+		return c.checkConfirmed(shard, []kv.Op{{Kind: kv.Check, Key: witness, If: hasVersion(row.Version)}}, witness)
 	})
 	return found, err
 }

@@ -15,14 +15,16 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// askShards calls a method of the keepers of some shards. It does not ask about a shard that is known to be open. One that
-// does not answer has the state ShardUnknown, and gives the error.
-func (d *Server) askShards(ctx context.Context, timeout time.Duration, method string, shards []fleet.PlacedShard) ([]adminapi.ShardStatus, []error) {
+// askShards calls a method of the keepers of some shards. One that does not answer has the state ShardUnknown, and gives
+// the error. Unless askAll is set, it takes a shard for open if no failover can have closed it.
+func (d *Server) askShards(
+	ctx context.Context, timeout time.Duration, method string, shards []fleet.PlacedShard, askAll bool,
+) ([]adminapi.ShardStatus, []error) {
 	statuses, errs := make([]adminapi.ShardStatus, len(shards)), make([]error, len(shards))
 	var asking sync.WaitGroup
 	for i, s := range shards {
 		statuses[i] = adminapi.NewShardStatus(s)
-		if openIn, _ := d.openShards.Load(s.Name()); s.Span.LossEpoch == 0 || openIn == s.Span.LossEpoch {
+		if openIn, _ := d.openShards.Load(s.Name()); !askAll && (s.Span.LossEpoch == 0 || openIn == s.Span.LossEpoch) {
 			statuses[i].State = adminapi.ShardOpen
 			continue
 		}
@@ -42,7 +44,7 @@ func (d *Server) askShards(ctx context.Context, timeout time.Duration, method st
 
 // closedShards returns the shards that are not known to be open.
 func (d *Server) closedShards(ctx context.Context, m *fleet.Map) []adminapi.ShardStatus {
-	statuses, _ := d.askShards(ctx, statusPatience, shardkeeper.MethodStatus, m.Shards())
+	statuses, _ := d.askShards(ctx, statusPatience, shardkeeper.MethodStatus, m.Shards(), false)
 	return slices.DeleteFunc(statuses, func(s adminapi.ShardStatus) bool { return s.State == adminapi.ShardOpen })
 }
 
@@ -70,7 +72,7 @@ func (d *Server) reopen(ctx context.Context, req adminapi.ReopenRequest) ([]admi
 	if req.AcceptLoss {
 		method, timeout = shardkeeper.MethodAcceptLoss, shardkeeper.AcceptLossTimeout
 	}
-	statuses, errs := d.askShards(ctx, timeout, method, shards)
+	statuses, errs := d.askShards(ctx, timeout, method, shards, true)
 	failure, failed := errors.AsType[*adminapi.Error](errors.Join(errs...))
 	if !failed {
 		return statuses, nil
