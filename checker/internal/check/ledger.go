@@ -151,7 +151,7 @@ func (c *checker) checkRetries(l *ledger, failovers []*failover) (differed map[i
 		if first := answers[call.ID]; first != nil {
 			// A failover drops the request ids within the lag. A failed guard leaves no row to tell by.
 			gone := call.Epoch > first.Epoch && (first.Outcome == history.Failed || !l.kept(first)) &&
-				(l.excuse(first, failovers) != nil || c.setbackOf(first.Cell, first.Begin, first.End) != nil)
+				(l.excuse(first, failovers) != nil || c.setbackBehind(l, first) != nil)
 			// Of two calls at once, the one that ends first may be the repeat.
 			repeat := call.Duplicate || first.Duplicate && call.Begin < first.End
 			if !c.expect("retry", sameAnswer(first, call) && repeat || gone) {
@@ -204,7 +204,7 @@ func (c *checker) checkKept(l *ledger, call *history.Call, differed bool, failov
 	}
 	f, heir, first := l.excuse(call, failovers), l.heir(call.Epoch), l.acks[call.Version] == call
 	switch {
-	case (f == nil || heir == call.Cell) && c.setbackOf(call.Cell, call.Begin, call.End) != nil:
+	case (f == nil || heir == call.Cell) && c.setbackBehind(l, call) != nil:
 		if first {
 			l.undone = append(l.undone, drop{Call: call})
 		}

@@ -42,6 +42,21 @@ func (c *checker) setbackOf(cell string, begin, end history.Time) *setback {
 	return nil
 }
 
+// setbackBehind returns the setback in which a home's answer may have been lost: its own, or that of a standby to which
+// it handed the span between that cell's copy and its going back.
+func (c *checker) setbackBehind(l *ledger, call *history.Call) *setback {
+	if s := c.setbackOf(call.Cell, call.Begin, call.End); s != nil {
+		return s
+	}
+	s := c.setbackOf(l.heir(call.Epoch), call.Begin, call.End+max(0, call.Lag)+history.DateError)
+	if s != nil && slices.ContainsFunc(l.calls, func(next *history.Call) bool {
+		return next.Epoch > call.Epoch && next.Cell == s.cell && next.Kind != history.Remote && next.End < s.at
+	}) {
+		return s
+	}
+	return nil
+}
+
 // outdated reports whether a standby has gone back since the report that a status rested on, and before a read there ended.
 func (c *checker) outdated(standby string, status, read history.Time) bool {
 	return slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.cell == standby && status < s.up && read > s.at })
@@ -144,7 +159,7 @@ func (c *checker) checkSetbacks(all []*ledger) {
 		for _, l := range all {
 			copied := l.copied(s)
 			for _, d := range slices.Concat(l.dropped, l.undone) {
-				if c.setbackOf(d.Cell, d.Begin, d.End) != s {
+				if d.by != nil && c.setbackOf(d.Cell, d.Begin, d.End) != s || d.by == nil && c.setbackBehind(l, d.Call) != s {
 					continue
 				}
 				if gone++; d.Wait {
