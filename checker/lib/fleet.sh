@@ -18,7 +18,7 @@ lean=(--node-flag=--no-disk-reserve) # It saves 95 MiB for each node, in scenes 
 record() {
 	local ca=()
 	[ -f "$CELLSTONE_DIR/authority/ca.pem" ] && ca=(-ca "$CELLSTONE_DIR/authority/ca.pem")
-	"$CHECKER" record -cellstone "$CELLSTONE" "${ca[@]}" "$@" "$work" &
+	"${RECORDER:-$CHECKER}" record -cellstone "$CELLSTONE" "${ca[@]}" "$@" "$work" &
 	recorder=$!
 	sleep 5
 	kill -0 $recorder || { recorder=; say "BROKEN: the recorder did not start; see $work/notes.log" >&3; exit 1; }

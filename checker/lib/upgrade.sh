@@ -1,10 +1,11 @@
 # Upgrades from an earlier commit, by docs/upgrade.md.
 
-# released COMMIT makes the fleet and the command line those of an earlier commit, until upgrade. Call it before up.
+# released COMMIT makes the fleet and the command line those of an earlier commit, until upgrade. The load keeps that commit's Go client,
+# since a newer one need not work with older nodes. Call it before up.
 released() {
 	local old=$(dirname "$CELLSTONE")/$1/cellstone
 	[ -x "$old" ] || { say "SKIPPED: the checkout's history lacks $1" >&3; exit 0; }
-	newest=$CELLSTONE CELLSTONE=$work/cellstone
+	RECORDER=${old%/*}/checker newest=$CELLSTONE CELLSTONE=$work/cellstone
 	ln -s "$old" "$CELLSTONE"
 }
 protocol() { "$1" version | grep -o 'protocol [0-9]*'; }
