@@ -127,6 +127,7 @@ func testCartsInJSON(sh shell) {
 
 	id = post("InventoryService/NewCartId", `{"customer": "81", "cell": "east-1"}`).says("east-1/").object()["id"]
 	const limited = `{"id": %q, "lines": [{"item": "pen", "quantity": 1}], "customer": "81", "ops": [{"add": {"key": "pens", "by": 1, "max": %d, "ttl": "60s"}}]}`
+	post("InventoryService/Place", strings.Replace(limited, `"by": 1, `, "", 1), id, 1).exits(400).says("needs by")
 	post("InventoryService/Place", limited, id, 0).exits(200).has(`{"applied": false, "reason": "condition_failed", "failed_op": 0}`)
 	post("InventoryService/Place", limited, id, 1).has(`{"state": "placed"}`)
 	post("InventoryService/Cancel", `{"id": %q, "customer": "81", "ops": [{"get": {"key": "pens"}}]}`, id).exits(400)

@@ -97,8 +97,8 @@ func hasAdd(message any, matches func(*pb.AddRequest) bool) bool {
 	switch message := message.(type) {
 	case *pb.AddRequest:
 		return message != nil && matches(message)
-	case *pb.TxnRequest:
-		return slices.ContainsFunc(message.Ops, func(op *pb.Op) bool { return hasAdd(op.GetAdd(), matches) })
+	case interface{ GetOps() []*pb.Op }:
+		return slices.ContainsFunc(message.GetOps(), func(op *pb.Op) bool { return hasAdd(op.GetAdd(), matches) })
 	}
 	return false
 }
