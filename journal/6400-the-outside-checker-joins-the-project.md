@@ -134,9 +134,11 @@ The operator of restore-standby-lost was stuck, so after its alarms we gave the 
 | clocks-alone | 344145558 | 26b63893 | 247 | ok |
 | clocks-start-ahead | 1039495955 | 26e3e1b0 | 234 | broken: `clock` |
 | clocks-start-ahead | 1057821384 | 85507de8+keepers | 371 | unsure: `timeout` |
+| clocks-start-ahead | 469930688 | 46ca0b5c | 162 | ok |
 | clocks-step | 677021913 | 26e3e1b0 | 362 | ok |
 | clocks-step | 784755811 | 46ca0b5c | 173 | ok |
 | command-dies | 1049562297 | 26b63893 | 175 | ok |
+| cut-link | 874578627 | 46ca0b5c | 102 | ok |
 | drop-table | 783990275 | 26e3e1b0 | 284 | ok |
 | drop-table | 739625666 | 26b63893 | 152 | ok |
 | durable-chaos | 743724868 | 144cc69f | 400 | ok |
@@ -144,6 +146,7 @@ The operator of restore-standby-lost was stuck, so after its alarms we gave the 
 | durable-failover | 108627993 | 26b63893 | 157 | ok |
 | failover | 998244105 | 26b63893 | 275 | ok |
 | feed-chaos | 475347839 | 26b63893 | 160 | ok |
+| full-and-cut | 742814687 | 46ca0b5c | 132 | ok |
 | full-deletes | 26145603 | 26b63893 | 209 | ok |
 | keeper-carts | 788036936 | 85507de8+keepers | 332 | ok |
 | keeper-chaos | 180503774 | 85507de8+keepers | 400 | broken: `standby-copy`, `standby-ttl` |
@@ -156,21 +159,26 @@ The operator of restore-standby-lost was stuck, so after its alarms we gave the 
 | loans | 1016309289 | 26b63893 | 247 | ok |
 | per-cell | 750805216 | 144cc69f | 356 | ok |
 | per-cell | 180945423 | 46ca0b5c | 175 | ok |
+| power | 341931512 | 46ca0b5c | 112 | ok |
 | power-fleet | 565661543 | 46ca0b5c | 164 | ok |
 | races | 1733122033 | 46ca0b5c | 209 | ok |
 | restart-beside-dead | 754811649 | 46ca0b5c | 172 | ok |
 | restore-adopt | 501920628 | 26b63893 | 149 | ok |
+| restore-adopt-unseen | 707405861 | 46ca0b5c | 166 | ok |
 | restore-backfill | 2628613252 | 26b63893 | 227 | broken: `lost` |
 | restore-backfill | 186684154 | 46ca0b5c | 191 | ok |
+| restore-directory | 736662940 | 46ca0b5c | 174 | ok |
 | restore-failover | 179200168 | 26b63893 | 272 | ok |
 | restore-standby-lost | 175817771 | 46ca0b5c | 159 | ok |
 | salvage-overflow | 321355254 | 144cc69f | 376 | broken: `invalid` |
 | salvage-overflow | 946535732 | 85507de8+keepers | 357 | ok |
 | salvage-overflow | 255652264 | 26b63893 | 169 | ok |
+| split-backlog | 812358444 | 46ca0b5c | 142 | ok |
 | standby-cold | 1053233615 | 26e3e1b0 | 351 | broken: `reports` |
 | standby-cold | 3224318435 | 144cc69f | 366 | unsure: `redis-timeout`, `timeout` |
 | standby-cold | 72286755 | 26b63893 | 178 | ok |
 | standing-order | 414305005 | 26b63893 | 174 | ok |
+| trust-minority | 100147008 | 46ca0b5c | 166 | ok |
 | upgrade-4cc6361b | 150257156 | 46ca0b5c | 170 | ok |
 | upgrade-8ccf7e51 | 126221342 | 46ca0b5c | 173 | ok |
 | upgrade-8defe093 | 604797113 | 26b63893 | 176 | broken: `serves` |
@@ -179,7 +187,7 @@ The operator of restore-standby-lost was stuck, so after its alarms we gave the 
 | wait-lag | 391624599 | 26b63893 | 131 | ok |
 
 ## What remains
-- Most scenes that were unsure have not been played again with cores to spare.
+- Four scenes were unsure, and were not played again: chaos, cell-chaos, move-backlog and restore-adopt-hasty.
 - No scene has a failover to a kept standby, a full keeper, restored disks beside keepers, a route round a cut link, or the jobs in a salvage.
 - Only the failed cell's first salvage is checked for kept writes. Those of the other cells were read by hand.
 - Carts are sold only through JSON. [COVERAGE.md](../checker/COVERAGE.md) has the rest.
