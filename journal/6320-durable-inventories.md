@@ -53,8 +53,14 @@ Of 200 seeds of whole fleets, three failed. None lost an order.
 | 66 | The operator overruled a keeper, so the shard needed a repair, as designed. | Such a run now ends there. The random search of recoveries covers what follows. |
 | 69 | A cell registered and was destroyed, and the directory was restored to before it. The checker asked for the shard of a cell that no survivor knew. | Nothing. |
 
+## Speed
+
+Three cells of real processes, 70 ms apart and with no keepers, took 1,000 durable orders a second: p50 150 ms, and p99 720 ms in the worst second of twelve. That is one run, on four cores of an oversubscribed host.
+The command line took 126 to 180 ms, with or without a customer's keys.
+
 ## What remains
 
+- The target is a p99 of 250 ms, and has not been shown.
 - Seed 69 hints at a real gap: units that were granted to such a forgotten cell's shard have no keeper, and a check reports `unknown_cell`. It was not reproduced with a client that knows only what nodes tell it.
 - The setting cannot be turned off while a shard's standby is dead, as in a fleet of two cells, since that standby would still reopen with no replay. A generation in the row, which a reopening compares with the map's, should allow it.
 - Redis has no commands for a customer's keys.

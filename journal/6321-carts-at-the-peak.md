@@ -6,7 +6,7 @@
 ## Expiry
 
 Each hold took a read and a write, 128 at a time. Now one command reads 28 holds, one expires them with their units summed, and the next page of 1,000 is scanned meanwhile.
-After 35 s of 8,000 abandoned holds a second, a hold outlived its time by **13.8 s before, and 0.5 s now**.
+After 35 s of 8,000 abandoned holds a second, a hold outlived its time by **13.8 s before, and 0.5 and 1.0 s in two runs now**.
 
 ## Replay
 
@@ -25,9 +25,9 @@ The feed now gets a cart's dropped changes in order, where it got only the last.
 | --- | --- | --- |
 | Before, in an earlier test on a quieter host | 137 s | 535 MiB |
 | Pages of 1 MB in JSON, fetched while the last is written | 37 s | 226 MiB |
-| Pages of 2 MB in binary, and commands of 1 MB | 25 s | 224 MiB |
+| Pages of 2 MB in binary, and commands of 1 MB | 25 s; 19 s | 224 MiB; 228 MiB |
 
-Both times include the old cell's restart, and a compiler shared the cores during the last. The aim was ten times as fast, and this is 5.5.
+The times include the old cell's restart, and a compiler shared the cores during the run of 25 s. The aim was ten times as fast, and this is at best seven.
 
 ## Priority
 
