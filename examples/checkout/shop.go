@@ -96,16 +96,19 @@ func (v visit) place() (client.Cart, error) {
 	return v.customer.Place(v.Context(), v.id, v.body.Lines, []byte(v.body.Payment), []client.Op{
 		client.Put("payment/"+v.body.Payment, []byte(v.id), client.IfAbsent(), client.TTL(client.MaxCustomerKeyTTL)),
 		client.Add("orders", 1, client.Max(orderLimit), client.TTL(limitLasts)),
+		client.Put("order/"+v.id, []byte("placed"), client.TTL(client.MaxCustomerKeyTTL)),
 	})
 }
 
 func (v visit) read() (client.Cart, error) { return v.inv.Cart(v.Context(), v.id) }
 
-// cancel gives the customer their order back. The operation applies only if the cart was an order, and only once.
+// cancel gives the customer their order back. The operations apply only if the cart was an order, and only once.
+// The store does not know whose a cart is, so the first one checks that, for the 30 days that its key lasts.
 func (v visit) cancel() (client.Cart, error) {
-	cart, err := v.customer.Cancel(v.Context(), v.id, []client.Op{client.Add("orders", -1, client.IfPresent(), client.Min(0))})
-	if errors.Is(err, client.ErrConditionFailed) { // The counter has expired since the order.
-		return v.inv.Cancel(v.Context(), v.id)
+	ops := []client.Op{client.Delete("order/"+v.id, client.IfPresent()), client.Add("orders", -1, client.IfPresent(), client.Min(0))}
+	cart, err := v.customer.Cancel(v.Context(), v.id, ops)
+	if failure, failed := errors.AsType[*client.Error](err); failed && failure.FailedOp == 1 { // The counter has expired since the order.
+		return v.customer.Cancel(v.Context(), v.id, ops[:1])
 	}
 	return cart, err
 }

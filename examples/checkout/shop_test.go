@@ -74,4 +74,8 @@ func TestShop(t *testing.T) {
 			t.Errorf("%+v: got %d %s, with %d left; %v", step, resp.Code, resp.Body, stock.Available, err)
 		}
 	}
+	post("/customers")
+	if resp := send("DELETE", "/orders/"+b, ""); resp.Code != 409 {
+		t.Errorf("the cancel of another customer's order got %d %s", resp.Code, resp.Body)
+	}
 }
