@@ -849,7 +849,7 @@ These entries are about the tests and the costs.
 
 ## After the release of `8defe093`
 
-From 6000 come the last known losses, and from 6100 the return of the work of `3d686ac4`. 6110 replaces 3840.
+From 6000 and 6200 come the last known losses, from 6100 the return of the work of `3d686ac4`, from 6300 durable checkout, and from 6400 the outside checks. 6110 replaces 3840.
 
 | Entry | Subject |
 | --- | --- |
@@ -864,10 +864,26 @@ From 6000 come the last known losses, and from 6100 the return of the work of `3
 | [6100](6100-one-product-again.md) | One product again |
 | [6110](6110-own-ids-stay-in-pebble.md) | Callers' own ids stay in Pebble, and retry files take dated ids only |
 | [6111](6111-a-cancel-is-as-safe-as-its-order.md) | A cancel is as safe as its order, and a replay writes each cart once |
-| [6120](6120-evaluation-and-the-client-in-the-merge.md) | 6120. Evaluation and the client in the merge |
-| [6121](6121-what-a-feed-a-cursor-and-a-file-mean.md) | 6121. What a feed, a cursor and a file mean |
+| [6120](6120-evaluation-and-the-client-in-the-merge.md) | Evaluation and the client in the merge |
+| [6121](6121-what-a-feed-a-cursor-and-a-file-mean.md) | What a feed, a cursor and a file mean |
 | [6130](6130-the-node-and-replication-of-two-lines.md) | The node and replication of two lines |
-| [6140](6140-the-fleet-in-the-merge.md) | 6140. The directory, span managers and streams in the merge |
+| [6140](6140-the-fleet-in-the-merge.md) | The directory, span managers and streams in the merge |
 | [6141](6141-an-inventory-that-goes-back-around-its-failover.md) | An inventory that goes back around its failover |
 | [6150](6150-control-jobs-and-backups-in-the-merge.md) | Control, jobs and backups in the merge |
 | [6151](6151-one-tree-for-each-image.md) | One tree for each image |
+| [6200](6200-a-lost-delete-of-a-key-that-had-expired.md) | A lost delete of a key that had expired |
+| [6201](6201-a-salvage-lists-jobs.md) | A salvage lists jobs |
+| [6202](6202-tables-and-carts-in-the-search-of-recoveries.md) | Tables and carts in the search of recoveries |
+| [6210](6210-no-key-expires-by-an-unchecked-time.md) | No key expires by a time that some cell could refute |
+| [6211](6211-who-begins-a-fleet.md) | Only an operator begins a fleet |
+| [6212](6212-the-other-suspected-wrong-answers.md) | The other suspected wrong answers |
+| [6220](6220-what-the-merge-broke.md) | What the merge broke |
+| [6230](6230-contracts-with-outside-systems.md) | Contracts with outside systems |
+| [6300](6300-the-keepers-log.md) | The keeper's log |
+| [6310](6310-keepers-in-the-directory.md) | Keepers in the directory |
+| [6311](6311-a-model-of-keepers.md) | A model of keepers, and their random search |
+| [6320](6320-durable-inventories.md) | Durable inventories, and a customer's keys |
+| [6321](6321-carts-at-the-peak.md) | Carts at the peak: expiry, replay and priority |
+| [6330](6330-a-table-for-each-cell.md) | A table for each cell |
+| [6331](6331-round-a-cut-between-cells.md) | Round a cut between two cells |
+| [6400](6400-the-outside-checker-joins-the-project.md) | The outside checker joins the project, and checks the merge |
