@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -139,6 +140,28 @@ func TestStoryTwoCellsThatStartAheadDoNotOutvoteAThird(t *testing.T) {
 		l.stepEveryClock(0)
 		l.wait(voteLifetime)
 		l.must(l.readEventually("hold"), "the key has expired early")
+	})
+}
+
+func TestStoryCellsThatStartAheadEndNoHoldAndArchiveNoCart(t *testing.T) {
+	tellOfShop(t, plainFleet(), 150*time.Second, func(sh *shop) {
+		held := sh.newID()
+		sh.gives("")(sh.inv.Hold(sh.driver(), held, mugs(5), 150*time.Second))
+		unused := sh.newID()
+		sh.sell(1, nil, false) // To archive it would make the earlier id too old.
+		for _, s := range sh.sites() {
+			s.each((*machine).cutPower)
+		}
+		sh.stepEveryClock(170 * time.Second)
+		sh.cellBesides(sh.cell).each(func(m *machine) { m.stepClock(0) })
+		for _, s := range sh.sites() {
+			s.each((*machine).start)
+		}
+		sh.wait(30 * time.Second)
+		sh.stepEveryClock(0)
+		sh.wait(voteLifetime)
+		sh.mustBe(inventory.Held, held)
+		sh.gives("")(sh.inv.Place(sh.driver(), unused, mugs(1), nil, false))
 	})
 }
 

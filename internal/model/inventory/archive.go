@@ -59,7 +59,8 @@ type finishedCart struct {
 // passes. After an error, call it again later. Any number of callers may run it at once.
 func (inv *Inventory) ArchiveCarts(d Driver, shard Shard) error {
 	c := inv.begin(d)
-	cutoff := c.Wall().Add(-c.layout.Keep)
+	now := c.Wall()
+	cutoff := now.Add(-c.layout.Keep)
 	var round []finishedCart
 	for after, size := []byte(nil), 0; ; {
 		// Most passes find few carts that are due, so the pages begin small.
@@ -75,10 +76,10 @@ func (inv *Inventory) ArchiveCarts(d Driver, shard Shard) error {
 			round, size = append(round, cart), size+len(cart.sealed)
 		}
 		if after = next; next == nil || reachedCutoff {
-			return c.archive(shard, round)
+			return c.archive(shard, round, now)
 		}
 		if len(round) >= maxRoundCarts || size >= maxRoundBytes {
-			if err := c.archive(shard, round); err != nil {
+			if err := c.archive(shard, round, now); err != nil {
 				return err
 			}
 			round, size = nil, 0
@@ -105,11 +106,14 @@ func finishedBy(cutoff kv.Timestamp, shard Shard, rows []kv.Item) (finished []fi
 	return finished, false, nil
 }
 
-// archive moves one round of carts. Each batch takes its steps without waiting for the others.
-func (c call) archive(shard Shard, carts []finishedCart) error {
+// archive moves one round of carts, which are due if the time is now. Each batch takes its steps without waiting for the others.
+func (c call) archive(shard Shard, carts []finishedCart, now kv.Timestamp) error {
 	all := batches(carts, func(cart finishedCart) int { return len(cart.sealed) })
 	if len(all) == 0 {
 		return nil
+	}
+	if err := mustHaveReached(c.execInShard(shard, kv.Command{Ops: shard.whileOpen(shard.hasReached(now))})); err != nil {
+		return err
 	}
 	// Carts leave twice as fast as they came. That keeps up, and no shopper's cart waits behind a burst of batches.
 	latest := carts[len(carts)-1].id.Born

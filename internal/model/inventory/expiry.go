@@ -67,21 +67,23 @@ func (c call) scanDue(shard Shard, after []byte, limit int) (due []CartID, next 
 
 // expire reads some carts, and expires those that have not been placed, canceled or renewed since the scan.
 func (c call) expire(shard Shard, ids []CartID) error {
-	ops := shard.whileOpen()
+	now := c.Wall()
+	ops := shard.whileOpen(shard.hasReached(now))
+	firstCart := len(ops)
 	for _, id := range ids {
 		ops = append(ops, get(shard.cartKey(id)))
 	}
 	result, err := c.execInShard(shard, kv.Command{Ops: ops})
-	if err != nil {
+	if err = mustHaveReached(result, err); err != nil {
 		return err
 	}
 	var groups [][]dueHold
 	room := 0
 	for i, id := range ids {
-		cart, err := decodeCart(result.Items[1+i])
+		cart, err := decodeCart(result.Items[firstCart+i])
 		if err != nil {
 			return err
-		} else if cart.State != Held || cart.Expires > c.Wall() {
+		} else if cart.State != Held || cart.Expires > now {
 			continue
 		}
 		needs := 2 + len(cart.Lines)
@@ -91,6 +93,20 @@ func (c call) expire(shard Shard, ids []CartID) error {
 		groups[len(groups)-1], room = append(groups[len(groups)-1], dueHold{id, cart}), room-needs
 	}
 	return c.each(len(groups), func(c call, i int) error { return c.writeExpiries(shard, groups[i]) })
+}
+
+// hasReached lets the shard's range confirm a caller's clock, which may be one that its cell still doubts. So a hold ends, and a cart
+// is archived, no sooner than a key would expire.
+func (s Shard) hasReached(now kv.Timestamp) kv.Op {
+	return kv.Op{Kind: kv.Check, Key: s.key(rowHorizon), If: kv.Condition{Test: kv.IfReached, Version: now.Add(-kv.TimeTolerance)}}
+}
+
+// mustHaveReached is given the result of a command in which only hasReached can fail.
+func mustHaveReached(result kv.Result, err error) error {
+	if err == nil && result.Code == kv.ConditionFailed {
+		return failf(Unavailable, "this machine's clock is ahead of the time that the shard's cell has confirmed")
+	}
+	return err
 }
 
 // writeExpiries expires holds in one transaction. It leaves out any that has changed since it was read.

@@ -87,12 +87,13 @@ const (
 	IfBelow       // It holds a decimal number that is less than Version; a missing key is 0.
 	IfNoFeed      // Its table records no changes.
 	IfConfirmed   // It is missing, or no failover to a standby can drop its value.
+	IfReached     // Whatever it holds, the cell's time is known to have reached Version. A clock that may be ahead does not count.
 )
 
 // A Condition must hold for the whole command to take effect.
 type Condition struct {
 	Test    Test
-	Version Version // For IfVersion, IfAbsentSince and IfBelow.
+	Version Version // For IfVersion, IfAbsentSince, IfBelow and IfReached.
 	Value   []byte  // For IfValue.
 }
 
@@ -245,7 +246,7 @@ func (c *Command) validate(maxKeySize int) error {
 
 func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfConfirmed:
+	case !op.Kind.isForUsers() || op.If.Test > IfReached:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")

@@ -44,6 +44,9 @@ func (e *Evaluator) holds(c kv.Condition, found kv.Item) (bool, error) {
 		confirmed, err := e.confirmedClock()
 		return found.Version <= confirmed, err
 	}
+	if c.Test == kv.IfReached {
+		return c.Version <= min(e.batch.Meta.Time, e.now.Wall), nil
+	}
 	return holds(c, found, &e.batch.Meta.Span), nil
 }
 
