@@ -57,6 +57,9 @@ func TestSharedTablesBehaveAsAnyOthers(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "backup")
 	sh.ok("backup", "create", dir).has(`{"keys": %d}`, len(tables)*len(keys))
 	sh.run("backup", "restore", dir).fails(3, "table_not_empty")
+	sh.ok("table", "drop", "orders", "--yes")
+	sh.ok("backup", "restore", dir, "--table=orders")
+	sh.ok("put", "plain", "orders", "--table=orders", "--request-id=same").says("this is its first answer")
 	sh.dev("down")
 
 	// Here one table has spans of its own, and the other joins a group that has keys already.

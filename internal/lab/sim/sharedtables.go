@@ -23,7 +23,7 @@ func (p *purchase) resolveAlias(cmd *kv.Command, m *machine) (restore func(kv.Re
 		return nil, false
 	}
 	cmd.Table, cmd.PurgesKnown, cmd.Ops = groupCopy, table.Purges, slices.Clone(cmd.Ops)
-	return sharedtable.Rewrite(cmd, table.Name), true
+	return sharedtable.Rewrite(cmd, sharedtable.Owner{Name: table.Name, Drops: table.Drops}), true
 }
 
 // What happens only in a fleet with shared tables.

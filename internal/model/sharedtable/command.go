@@ -21,12 +21,26 @@ func Salt(table string) uint64 {
 	return xxhash.Sum64String(table)
 }
 
+// An Owner is the shared table to which a request ID belongs, or zero for any other table. Drops counts the earlier tables of its
+// name, whose records outlive them. It is part of the disk format too.
+type Owner struct {
+	Name  string
+	Drops uint32
+}
+
+// Stored returns the session under which the table stores a caller's ID.
+func (o Owner) Stored(session uint64) uint64 { return (session + uint64(o.Drops)) ^ Salt(o.Name) }
+
+// Given undoes Stored.
+func (o Owner) Given(stored uint64) uint64 { return (stored ^ Salt(o.Name)) - uint64(o.Drops) }
+
 // Rewrite turns a valid command for a shared table into one for its group, except for cmd.Table. It changes cmd.Ops in place.
 // If restore is not nil, the command's result must pass through it on its way to the client.
-func Rewrite(cmd *kv.Command, table string) (restore func(kv.Result) kv.Result) {
+func Rewrite(cmd *kv.Command, owner Owner) (restore func(kv.Result) kv.Result) {
+	table := owner.Name
 	cmd.SharedTable = table
 	if !cmd.ID.IsZero() {
-		cmd.ID.Session ^= Salt(table)
+		cmd.ID.Session = owner.Stored(cmd.ID.Session)
 	}
 	if cmd.Ops[0].Feed {
 		return nil // The range picks the changes of cmd.SharedTable.

@@ -15,11 +15,11 @@ import (
 // destinations gives, for each of a backup's tables, the fleet's table that takes its rows.
 type destinations struct {
 	tables map[string]adminapi.TableSpec
-	salted map[uint64]string // The backup's shared tables, by sharedtable.Salt.
+	salted map[uint64]sharedtable.Owner // The backup's shared tables, by sharedtable.Salt.
 }
 
 func (r *Restore) destinationsIn(l Layout) (destinations, error) {
-	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]string{}}
+	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]sharedtable.Owner{}}
 	for _, spec := range r.Manifest.Tables {
 		i := indexOf(l.Tables, r.options.nameOf(spec.Name))
 		if i < 0 {
@@ -27,17 +27,17 @@ func (r *Restore) destinationsIn(l Layout) (destinations, error) {
 		}
 		to.tables[spec.Name] = l.Tables[i]
 		if spec.Group != "" {
-			to.salted[saltOf(spec)] = spec.Name
+			to.salted[sharedtable.Salt(spec.Name)] = ownerOf(spec)
 		}
 	}
 	return to, nil
 }
 
-func saltOf(spec adminapi.TableSpec) uint64 {
+func ownerOf(spec adminapi.TableSpec) sharedtable.Owner {
 	if spec.Group == "" {
-		return 0
+		return sharedtable.Owner{}
 	}
-	return sharedtable.Salt(spec.Name)
+	return sharedtable.Owner{Name: spec.Name, Drops: spec.Drops}
 }
 
 // partsIn returns the parts of a layout that store the tables.
@@ -52,12 +52,12 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
 		if row.IsOwnID() {
-			name := storedTable
+			name, from := storedTable, to.salted[row.OwnIDSalt()]
 			if sharedtable.IsGroup(storedTable) {
-				name = to.salted[row.OwnIDSalt()]
+				name = from.Name
 			}
 			if spec, listed := to.tables[name]; listed {
-				sorted[spec.StoredIn()] = append(sorted[spec.StoredIn()], row.WithOwnIDSalt(saltOf(spec)))
+				sorted[spec.StoredIn()] = append(sorted[spec.StoredIn()], row.WithOwnIDMoved(from, ownerOf(spec)))
 			}
 			continue
 		}

@@ -218,6 +218,9 @@ type TableSpec struct {
 	// Group is set only in lists, for a shared table. It is the name under which its spans and ranges are shown.
 	Group string `json:"group,omitempty"`
 
+	// Drops is set like Group, and counts the earlier shared tables of its name. A restore needs it to read the table's request IDs.
+	Drops uint32 `json:"drops,omitempty"`
+
 	// Only the table of an inventory's carts has these. See InventorySpec. A restore also asks for the tables of RestoredCells
 	// when it creates a per-cell table.
 	Shards        int                `json:"shards,omitempty"`

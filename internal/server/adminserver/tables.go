@@ -59,7 +59,7 @@ func tablesOf(m *fleet.Map) []adminapi.TableSpec {
 	for _, t := range m.SharedTables {
 		if group, _ := m.StoredIn(t.Name); group.Name == t.Group {
 			spec := directory.SpecOf(group)
-			spec.Name, spec.Spans, spec.Group = t.Name, adminapi.SpansShared, t.Group
+			spec.Name, spec.Spans, spec.Group, spec.Drops = t.Name, adminapi.SpansShared, t.Group, t.Drops
 			tables = append(tables, spec)
 		}
 	}

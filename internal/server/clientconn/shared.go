@@ -19,10 +19,7 @@ func (s *session) resolveAlias(cmd *kv.Command) (restore func(kv.Result) kv.Resu
 		return nil, false
 	}
 	cmd.Table, cmd.PurgesKnown = groupCopy, table.Purges
-	if !cmd.ID.IsZero() {
-		cmd.ID.Session += uint64(table.Drops) // The records of a dropped table's requests outlive it. This is part of the disk format.
-	}
-	return sharedtable.Rewrite(cmd, table.Name), true
+	return sharedtable.Rewrite(cmd, sharedtable.Owner{Name: table.Name, Drops: table.Drops}), true
 }
 
 // A restoringCaller gives a shared table's client the keys that it knows.

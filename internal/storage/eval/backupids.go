@@ -54,16 +54,18 @@ func (k Keyed) OwnIDSalt() uint64 {
 	return h.salt
 }
 
-// WithOwnIDSalt returns the row of an ID for a table with some salt. If that is another, the table stores its keys differently, and
-// the fingerprint would not match a repeat. The record then lapses, so that a repeat is answered unknown.
-func (k Keyed) WithOwnIDSalt(salt uint64) Keyed {
-	retry, _ := parseOwnID(k.Value)
-	h, answer := splitRecord(retry.Record)
-	if h.salt == salt {
+// WithOwnIDMoved returns the row of one table's ID as another table stores it. Under another name the keys are stored differently,
+// and the fingerprint would not match a repeat. The record then lapses, so that a repeat is answered unknown.
+func (k Keyed) WithOwnIDMoved(from, to sharedtable.Owner) Keyed {
+	if from == to {
 		return k
 	}
-	retry.ID.Session ^= h.salt ^ salt
-	h.salt, h.lapses = salt, 1
+	retry, _ := parseOwnID(k.Value)
+	h, answer := splitRecord(retry.Record)
+	retry.ID.Session = to.Stored(from.Given(retry.ID.Session))
+	if from.Name != to.Name {
+		h.salt, h.lapses = sharedtable.Salt(to.Name), 1
+	}
 	retry.Record = append(h.append(nil), answer.Rest()...)
 	k.Value = AppendRetry(nil, &retry)
 	return k

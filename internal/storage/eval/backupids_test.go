@@ -135,30 +135,34 @@ func TestADamagedOwnIDIsRefused(t *testing.T) {
 	}
 }
 
-func takeIn(table, id string) kv.Command {
+func takeIn(table sharedtable.Owner, id string) kv.Command {
 	cmd := take(id)
-	if table != "" {
+	if table.Name != "" {
 		sharedtable.Rewrite(&cmd, table)
 	}
 	return cmd
 }
 
 func TestARestoredOwnIDIsNotAppliedAgainWhicheverTableTakesIt(t *testing.T) {
-	for _, c := range []struct{ from, to string }{{"orders", "orders"}, {"orders", "copy"}, {"orders", ""}, {"", "orders"}} {
+	var unshared sharedtable.Owner
+	orders, again, other := sharedtable.Owner{Name: "orders"}, sharedtable.Owner{Name: "orders", Drops: 2}, sharedtable.Owner{Name: "copy", Drops: 1}
+	for _, c := range []struct{ from, to sharedtable.Owner }{
+		{orders, orders}, {orders, again}, {again, orders}, {orders, other}, {again, unshared}, {unshared, again},
+	} {
 		source := newRig(t)
 		defer source.close()
 		source.answer(takeIn(c.from, "id"))
 		id := source.backUpAround(1, func() {})[1]
-		if id.OwnIDSalt() != sharedtable.Salt(c.from) {
-			t.Fatalf("the record does not name the table %q", c.from)
+		if id.OwnIDSalt() != sharedtable.Salt(c.from.Name) {
+			t.Fatalf("the record does not name the table %q", c.from.Name)
 		}
-		r := restoredFrom(t, source, []eval.Keyed{id.WithOwnIDSalt(sharedtable.Salt(c.to))})
-		if again := r.answer(takeIn(c.to, "id")); c.from == c.to {
+		r := restoredFrom(t, source, []eval.Keyed{id.WithOwnIDMoved(c.from, c.to)})
+		if again := r.answer(takeIn(c.to, "id")); c.from.Name == c.to.Name {
 			expectStock(t, again, "-1", true)
 		} else if again.Code != kv.TooOld {
-			t.Errorf("from %q to %q, the repeat got %+v", c.from, c.to, again)
+			t.Errorf("from %v to %v, the repeat got %+v", c.from, c.to, again)
 		}
-		expectStock(t, r.answer(takeIn("another", "id")), "-1", false)
+		expectStock(t, r.answer(takeIn(sharedtable.Owner{Name: "another"}, "id")), "-1", false)
 	}
 }
 

@@ -19,7 +19,7 @@ func (r copyRig) assignPurge(role eval.Role, purge sharedtable.Purge) (purged bo
 
 func (r copyRig) putShared(table, key string, purgesKnown uint32) kv.Code {
 	cmd := command(put(key, strings.Repeat("x", 4000)))
-	sharedtable.Rewrite(&cmd, table)
+	sharedtable.Rewrite(&cmd, sharedtable.Owner{Name: table})
 	cmd.PurgesKnown = purgesKnown
 	return r.batch(cmd)[0].Code
 }

@@ -18,7 +18,7 @@ func (r *rig) runIn(table string, cmd kv.Command) kv.Result {
 	var restore func(kv.Result) kv.Result
 	if table != "" {
 		cmd.Ops = slices.Clone(cmd.Ops)
-		restore = sharedtable.Rewrite(&cmd, table)
+		restore = sharedtable.Rewrite(&cmd, sharedtable.Owner{Name: table})
 		r.must(cmd.ValidateStored())
 	}
 	results, _ := r.run(cmd)
