@@ -31,7 +31,8 @@ func (s *inventoryState) newCartID(d *inventoryDriver, cell string, customer *st
 	if err != nil {
 		return inventory.CartID{}, err
 	}
-	return s.protocol.NewCartID(usable, d.Wall(), rand.Uint64)
+	born := s.router.dateIn(func() *cellState { return s.homeOfShard(usable[0]) })
+	return s.protocol.NewCartID(usable, born, rand.Uint64)
 }
 
 // rankCells returns a function that lists the inventory's cells, best first: those of the configured addresses, then the rest of the
@@ -88,8 +89,8 @@ func (s *inventoryState) probeShard(d *inventoryDriver, shard inventory.Shard) *
 	if e, failed := errors.AsType[*inventory.Error](s.protocol.CheckOpen(d, shard)); failed && e.Cause != kv.Overloaded {
 		return d.explain(e)
 	}
-	if q := s.tables[inventory.Carts].queueFor(new(requestOptions), shard.Position()); q != nil && q.cell.name != shard.Cell {
-		return reason{code: string(inventory.Unavailable), message: fmt.Sprintf("shard %v has moved to %s", shard, q.cell.name)}.as(ErrRefused)
+	if home := s.homeOfShard(shard); home != nil && home.name != shard.Cell {
+		return reason{code: string(inventory.Unavailable), message: fmt.Sprintf("shard %v has moved to %s", shard, home.name)}.as(ErrRefused)
 	}
 	return nil
 }

@@ -78,6 +78,7 @@ func (c *conn) run(ctx context.Context, n *node, dial wire.DialFunc, hello wire.
 		return dialed.err
 	}
 	if c.statedTime = dialed.stated; dialed.stated.cellTime != 0 {
+		n.stated.Store(new(dialed.stated))
 		r.ids.clock.lastStated.Store(new(dialed.stated))
 	}
 	c.roundTrip.Store(int64(dialed.took))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"net"
 	"slices"
@@ -47,6 +48,7 @@ type fleetCell struct {
 	beforeRestore, restored bool
 
 	timeOffset time.Duration // If set, it refuses request IDs that are not dated this far ahead.
+	statesTime bool          // In its welcomes.
 
 	commands []kv.Command
 	locates  int
@@ -157,6 +159,9 @@ func (f *fakeFleet) serve(name, addr string, conn net.Conn) {
 			}
 			switch {
 			case relay == "" && c.cut, relay != "" && f.cells[relay].silent:
+			case kind == wire.KindHello && c.statesTime:
+				now := kv.TimestampOf(time.Now().Add(c.timeOffset))
+				f.send(c, conn, 0, wire.Frame(wire.KindWelcome, binary.BigEndian.AppendUint64(nil, uint64(now))))
 			case kind == wire.KindHello:
 				f.send(c, conn, 0, wire.Frame(wire.KindWelcome, nil))
 			case kind == wire.KindLocate:

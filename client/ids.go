@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"sync"
@@ -98,6 +99,33 @@ func (c *idClock) confirm(by *cellState, now time.Time) {
 	if c.forCallers.Load() != nil {
 		c.forCallers.Store(nil)
 	}
+}
+
+// dateIn returns the time for something that only one cell will judge. If this machine's clock has been corrected, perhaps by a
+// cell whose own time is wrong, it goes by the word of that one cell. Where returns the cell, or nil if it is not known.
+func (r *router) dateIn(where func() *cellState) kv.Timestamp {
+	clock := r.ids.clock
+	correction := clock.forCallers.Load()
+	if correction == nil {
+		return clock.date(nil)
+	}
+	if cell := where(); cell != nil {
+		correction = cmp.Or(r.latestWordOf(cell), correction)
+	}
+	return clock.date(correction)
+}
+
+// latestWordOf returns the last time that a cell has stated, or nil.
+func (r *router) latestWordOf(cell *cellState) *clockCorrection {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	latest := cell.correction.Load()
+	for _, n := range cell.nodes {
+		if stated := n.stated.Load(); stated != nil && (latest == nil || stated.received.After(latest.received)) {
+			latest = stated
+		}
+	}
+	return latest
 }
 
 // An idSource makes the dated request IDs of one session.

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // refuseWrongDates is a node whose time is ahead by offset.
@@ -49,5 +52,27 @@ func TestACellWithAWrongTimeDoesNotDateRequestsForOtherCells(t *testing.T) {
 		for _, cmd := range f.cell("east").commands {
 			wantAtMost(t, "the date of a request to the healthy cell", cmd.ID.Born, kv.TimestampOf(time.Now()))
 		}
+	})
+}
+
+func TestACellWithAWrongTimeDoesNotDateTheCartsOfOtherCells(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		const ahead = 24 * time.Hour
+		f.with("east", func(c *fleetCell) { c.statesTime = true })
+		f.with("north", func(c *fleetCell) { c.statesTime, c.timeOffset = true, ahead })
+		table := f.table(Config{}, "east/1")
+		answeredBy(t, "east", 1)(table.Get(t.Context(), leftKey))
+		answeredBy(t, "north", 1)(table.Add(t.Context(), rightKey, 1))
+
+		state := inventoryState{router: table.router, tables: map[inventory.Table]*Table{inventory.Carts: table}}
+		state.described.Store(&wire.Inventory{Cells: []string{"east"}, Shards: 32})
+		offsets := map[string]time.Duration{}
+		for random := range uint64(32) {
+			d := state.backgroundDriver(time.Second)
+			d.cart = inventory.CartID{Cell: "east", Born: 1, Random: random}
+			shard, _ := state.layout().ShardOf(d.cart)
+			offsets[state.homeOfShard(shard).name] = d.Wall().Sub(kv.TimestampOf(time.Now())).Round(time.Minute)
+		}
+		want(t, "the error in the dates of carts, by their homes", fmt.Sprint(offsets), fmt.Sprint(map[string]time.Duration{"east": 0, "north": ahead}))
 	})
 }

@@ -203,7 +203,8 @@ func (inv *Inventory) onCart(
 	if err != nil {
 		return Cart{}, err
 	}
-	d.cart, d.cartIsNew = id, d.Wall().Sub(id.Born) < deadAfter
+	d.cart = id
+	d.cartIsNew = d.Wall().Sub(id.Born) < deadAfter
 	found, err := call(d, id)
 	if err != nil {
 		return Cart{}, d.explain(err)

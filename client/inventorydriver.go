@@ -137,8 +137,21 @@ func (d *inventoryDriver) Remaining() time.Duration {
 func (d *inventoryDriver) Now() time.Duration { return time.Since(d.state.router.created) }
 
 func (d *inventoryDriver) Wall() kv.Timestamp {
-	clock := d.state.router.ids.clock
-	return clock.date(clock.forCallers.Load())
+	return d.state.router.dateIn(func() *cellState {
+		shard, err := d.state.layout().ShardOf(d.cart)
+		if err != nil {
+			return nil // The call is about no cart.
+		}
+		return d.state.homeOfShard(shard)
+	})
+}
+
+// homeOfShard returns nil unless the client knows the cell that serves a shard.
+func (s *inventoryState) homeOfShard(shard inventory.Shard) *cellState {
+	if q := s.tables[inventory.Carts].queueFor(new(requestOptions), shard.Position()); q != nil {
+		return q.cell
+	}
+	return nil
 }
 
 var outcomes = map[kv.Outcome]error{

@@ -18,6 +18,8 @@ type node struct {
 
 	overdue overdueDial
 
+	stated atomic.Pointer[clockCorrection] // The time in its latest welcome.
+
 	// tookOverAt is when the client last learned that the node had become a range's leader. It is nil before that.
 	tookOverAt atomic.Pointer[time.Time]
 
