@@ -27,10 +27,3 @@ func TestAHomeRestoredToBeforeItsStandbyWasRemovedGivesNoOldAnswer(t *testing.T)
 	}
 	replayHasty(t, 8600231)
 }
-
-func TestTheBacklogOfATableWithAFeedStaysWithinItsLimit(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "hasty-6", Symptom: `keeps a backlog of`, ByChance: true, Soak: true}) {
-		return
-	}
-	replayHasty(t, 8610154)
-}

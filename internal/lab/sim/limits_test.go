@@ -187,6 +187,18 @@ func TestStoryBacklogsAreBoundedAcrossRanges(t *testing.T) {
 	})
 }
 
+func TestStoryABacklogPassesItsLimitByOnlyOneEntry(t *testing.T) {
+	settings := plainFleet()
+	settings.backlog = shortBacklog
+	tellOfOrders(t, settings, func(l *orderLog, home, standby *site) {
+		l.routes.cut(l.routes.bothWays(home, standby))
+		for range 3 {
+			l.mustRun(l.watched().Home, "large", kv.Op{Kind: kv.Put, Value: make([]byte, 5*shortBacklog)})
+			l.checkBacklogs(home)
+		}
+	})
+}
+
 // The limit is smaller than a page may be, and each range is written to several times in each round trip.
 func TestStoryABackfillFinishesUnderSteadyWritesWithLittleMemory(t *testing.T) {
 	const backlog = 1 << 20
