@@ -14,13 +14,6 @@ func replayHasty(t *testing.T, seed uint64) {
 	}
 }
 
-func TestAJobOutlivesARestoreOfTheStandbyThatItIsMovingTo(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "hasty-4", Symptom: `a lost job`, ByChance: true, Soak: true}) {
-		return
-	}
-	replayHasty(t, 8610151)
-}
-
 func TestAHomeRestoredToBeforeItsStandbyWasRemovedGivesNoOldAnswer(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "hasty-5", Symptom: `an old answer`, ByChance: true, Soak: true}) {
 		return

@@ -106,3 +106,54 @@ func TestStoryASalvageListsNoJobAfterAPlainFailover(t *testing.T) {
 		sc.must(len(jobs) == 0, "the salvage lists %+v", jobs)
 	})
 }
+
+// holdReportsOf keeps a cell's reports from the directory, by any route.
+func (g *globe) holdReportsOf(s *site) {
+	g.routes.detained = func(p *rangeCall) bool {
+		return p.site == s && (p.callsMethod(fleet.MethodReport) || p.callsMethod(fleet.MethodRelay))
+	}
+}
+
+// The move ends on a report from the standby's later disks.
+func TestStoryAJobIsListedIfItsStandbyIsRestoredJustAsItMovesThere(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"the old disks miss the freeze": 0, "they learn of it": 1500 * ms} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobs(t, func(sc *scene, kept *jobcheck.Order) {
+				kept.Spec.Count = 0
+				restoreStandby := sc.standby.prepareRestore()
+				sc.acceptJob(kept)
+				restoreHome := sc.home.prepareRestore()
+				sc.acceptJob(sc.jobBeside(kept, "gone"))
+				sc.holdReportsOf(sc.home)
+				restoreHome()
+				sc.expect("the jobs were frozen", func() bool { return sc.jobShard(kept).HomeBehind })
+				sc.wait(3 * time.Second)
+				sc.routes.detained = func(p *rangeCall) bool { return p.to == sc.directory && p.site != sc.directory }
+				restoreStandby()
+				sc.wait(pause)
+				sc.holdReportsOf(sc.standby)
+				sc.expect("the freeze had ended", func() bool { return !sc.jobShard(kept).HomeBehind })
+				sc.must(sc.jobShard(kept).Home.Cell == sc.standby.name, "the scene is not set: the jobs have not moved")
+				sc.routes.detained = nil
+				sc.wait(10 * time.Second)
+				sc.settle()
+				sc.wait(5 * time.Second)
+				_, listed := sc.salvagedJobs()[kept.Spec.Name]
+				sc.must(listed, "no salvage lists the job that only the old home had")
+			})
+		})
+	}
+}
+
+func TestStoryJobsThatMoveToTheirStandbyLeaveNothingToSalvage(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		old, goBack := sc.jobShard(service).Home, sc.home.prepareRestore()
+		sc.acceptJob(service)
+		goBack()
+		sc.expect("the jobs had moved", func() bool { return sc.jobShard(service).Home != old })
+		sc.expect("their old home was freed", func() bool { return !slices.Contains(sc.jobShard(service).Copies(), old) })
+		sc.must(sc.jobShard(service).Standby != nil, "the old home was freed while the jobs had no standby")
+		sc.mustHaveJob(service)
+	})
+}

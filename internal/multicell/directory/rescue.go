@@ -18,6 +18,12 @@ type rescue struct {
 	To   string `json:"to"`
 }
 
+// A leftHome is the copy that jobs have left for their standby.
+type leftHome struct {
+	Copy fleet.Copy `json:"copy"`
+	Run  uint64     `json:"run"` // The fleet.Report.Run in which the standby showed that it had every accepted job.
+}
+
 // needsRescue reports whether a span of jobs must move to its standby, because its home has lost changes. A job is
 // accepted only once the standby has it, and a standby that is ahead confirms nothing more. So that standby has every
 // accepted job, which is not true of the keys of other tables. See journal/885-jobs-that-a-restored-home-lost.md.
@@ -94,23 +100,41 @@ func (d *draft) beginRescue(s fleet.Span) {
 	d.put(s, "frozen, because its home has lost changes to jobs")
 }
 
-// finishRescue makes the rescuer the home. The span is then backfilled like any other that has no standby.
+// finishRescue makes the rescuer the home. The span is then backfilled like any other that has no standby. The old home is
+// kept, because the rescuer may have gone back since its report.
 func (d *draft) finishRescue(s fleet.Span) {
 	switch home, ready := d.rescuer(s); {
 	case ready && s.Standby != nil && d.lastChange(s, home) < d.lastChange(s, s.Home):
 		d.amend(s, func(n *note) { n.HomeChange = d.lastChange(s, s.Home) })
 		d.resume(s, "move called off, because its standby has gone further back")
 	case ready:
-		ordered := d.Notes[s.ID].Rescue
-		if s.Standby == nil { // Nothing has checked a retired copy, which may have gone back to the middle of its backfill.
-			s.RetiredCopies = append(slices.Clone(s.RetiredCopies), s.Uncompared(s.Home, s.Epoch))
+		ordered, left := d.Notes[s.ID].Rescue, leftHome{}
+		if s.Standby != nil { // Nothing has checked a retired copy, which may have gone back to the middle of its backfill.
+			left = leftHome{Copy: s.Home, Run: d.cells[home.Cell].runs[s.ID]}
 		}
+		s.RetiredCopies = append(slices.Clone(s.RetiredCopies), s.Uncompared(s.Home, s.Epoch))
 		s = d.beginEpoch(s, byRescue, home)
-		d.amend(s, func(n *note) { n.Rescue = ordered })
+		d.amend(s, func(n *note) { n.Rescue, n.Left = ordered, left })
 		s.RetiredCopies = slices.DeleteFunc(withoutFallback(s).RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == home })
 		d.put(s, "moved to the copy that has its jobs")
 	case d.age(s) >= d.pace.Silence:
 		d.amend(s, func(n *note) { n.Setbacks, n.Rescue = n.Setbacks+1, rescue{} })
 		d.resume(s, "move put off")
+	}
+}
+
+// freeLeftHome frees a leftHome once the jobs have two copies again, if their new home is open and has run without a break
+// since its report. Otherwise that copy stays for a salvage. The span must be idle.
+// See journal/6203-jobs-keep-their-old-home-until-they-have-two-copies.md.
+func (d *draft) freeLeftHome(s fleet.Span) {
+	left := d.Notes[s.ID].Left
+	if left == (leftHome{}) || s.Standby == nil {
+		return
+	}
+	d.amend(s, func(n *note) { n.Left = leftHome{} })
+	i := slices.IndexFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == left.Copy })
+	if i >= 0 && d.cells[s.Home.Cell].runs[s.ID] == left.Run {
+		s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
+		d.put(s, "freed its old home in "+left.Copy.Cell)
 	}
 }
