@@ -115,6 +115,10 @@ type Span struct {
 	// Overtaken is an epoch in which an incoming copy had writes that the home had lost. The home stays closed until the next.
 	Overtaken Epoch `json:"overtaken,omitempty"`
 
+	// HomeHad is a revision that every range of the Home is known to have had. It is set only while the span has lost the standby
+	// of its epoch. A range with an older role has gone back, and can no longer ask that standby what it lacks, so it stays closed.
+	HomeHad Revision `json:"home_had,omitempty"`
+
 	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
 	WentBackIn Epoch `json:"went_back_in,omitempty"`
 

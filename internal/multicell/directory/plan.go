@@ -36,6 +36,7 @@ func (d *draft) plan() {
 	d.eachIdle(d.reseed)
 	d.eachIdle(d.evacuate)
 	d.eachIdle(d.replaceStandby)
+	d.each(d.noteHomeAlone) // Any other revision does as well, so it delays no backfill.
 	if d.lacksJobs() {
 		_ = d.ensureTable(jobsTable) // Status says what it waits for.
 	}
