@@ -78,10 +78,11 @@ func (o *cellConn) checkPath(l line, now time.Time) {
 	}()
 }
 
-// isSilent reports whether no node of the cell has been heard from lately. The caller holds o.mu.
+// isSilent reports whether no node of the cell has been heard from directly of late. An idle link can still be relayed from an
+// earlier cut, and then says nothing of this one. The caller holds o.mu.
 func (o *cellConn) isSilent(now time.Time) bool {
 	for _, k := range o.links {
-		if k.failed.IsZero() && now.Sub(k.heard) < checkPathAfter {
+		if k.relay == "" && k.failed.IsZero() && now.Sub(k.heard) < checkPathAfter {
 			return false
 		}
 	}

@@ -190,3 +190,32 @@ func TestCommandsGoThroughAThirdCellWhileTwoCellsAreCutApart(t *testing.T) {
 		})
 	})
 }
+
+func TestCommandsGoRoundASecondCutThoughAnIdleLinkIsStillRelayed(t *testing.T) {
+	story(t, 80*time.Millisecond, func(t *testing.T, f *farCell) {
+		cfg := f.cfg
+		cfg.ThirdCells = func(string) [][]string { return [][]string{{"north"}} }
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		f.Client = New(ctx, cfg)
+		serve := func(kind kv.OpKind) {
+			if r := <-f.send(kind, 1, 0); r.Code != kv.OK {
+				wantCode(t, <-f.send(kind, 1, 0), kv.OK)
+			}
+		}
+		setCut := func(cut bool) { f.with(func() { f.cut["a"], f.cut["b"], f.cut["c"], f.cutOff = cut, cut, cut, cut }) }
+		setCut(true)
+		serve(kv.Control)
+		serve(kv.Call)
+		setCut(false)
+		for end := time.Now().Add(2 * checkPause); time.Now().Before(end); {
+			serve(kv.Control)
+		}
+		setCut(true)
+		began := time.Now()
+		serve(kv.Control)
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("after the second cut, a command took %v", took)
+		}
+	})
+}
