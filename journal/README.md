@@ -874,6 +874,8 @@ From 6000 and 6200 come the last known losses, from 6100 the return of the work 
 | [6200](6200-a-lost-delete-of-a-key-that-had-expired.md) | A lost delete of a key that had expired |
 | [6201](6201-a-salvage-lists-jobs.md) | A salvage lists jobs |
 | [6202](6202-tables-and-carts-in-the-search-of-recoveries.md) | Tables and carts in the search of recoveries |
+| [6203](6203-jobs-keep-their-old-home-until-they-have-two-copies.md) | Jobs keep their old home until they have two copies |
+| [6204](6204-a-home-restored-to-before-it-lost-its-standby.md) | A home restored to before it lost its standby |
 | [6210](6210-no-key-expires-by-an-unchecked-time.md) | No key expires by a time that some cell could refute |
 | [6211](6211-who-begins-a-fleet.md) | Only an operator begins a fleet |
 | [6212](6212-the-other-suspected-wrong-answers.md) | The other suspected wrong answers |
