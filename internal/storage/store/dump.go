@@ -30,7 +30,7 @@ func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.
 		case sec.holdsPacks():
 			next, err = d.packs(sec, bounds, place)
 		case sec.holdsRetries():
-			next, err = d.pairs(s.pairs(e))
+			next, err = d.pairs(s.retryPairs(e))
 		}
 		if next != nil || err != nil {
 			break
@@ -49,7 +49,7 @@ func (s *Store) LastingRetries(bounds keyspace.Bounds, place []byte, size int) (
 			e.start = place
 		}
 		if bytes.Compare(e.start, e.end) < 0 {
-			next, err = d.pairs(s.pairs(e))
+			next, err = d.pairs(s.retryPairs(e))
 		}
 	}
 	return d.into.Retries, next, err

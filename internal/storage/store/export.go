@@ -74,7 +74,10 @@ func (e *Export) Narrow(piece keyspace.Bounds) {
 // Next returns the next keys and values: at least size bytes, or all the rest.
 func (e *Export) Next(size int) (chunk []byte, err error) {
 	for len(e.left) > 0 && len(chunk) < size && err == nil {
-		finished := true
+		finished, walk := true, walk
+		if e.left[0].section().holdsLastingRetries() {
+			walk = e.store.walkWithRuns
+		}
 		walked := walk(e.snapshot, e.left[0], func(key, value []byte) bool {
 			if finished = len(chunk) < size; finished {
 				chunk, err = e.add(chunk, key, value)

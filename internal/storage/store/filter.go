@@ -68,11 +68,15 @@ func (s *Store) lacksUndated(k Key) bool {
 			return false
 		}
 	}
-	return true
+	key[0] = byte(retrySection(eval.Slots))
+	return s.ownIDs.runs.View().Lacks(key, eval.Slots)
 }
 
 // LoadFilters brings the Bloom filters of new tables into memory. Tend calls it.
-func (s *Store) LoadFilters(ctx context.Context) error { return classify(s.filters.Load(ctx)) }
+func (s *Store) LoadFilters(ctx context.Context) error {
+	used, err := s.ownIDs.runs.LoadFilters(ctx)
+	return classify(errors.Join(err, s.filters.Load(ctx, used)))
+}
 
 func (s *Store) tendFilters(ctx context.Context) error {
 	if s.tended == 1 {

@@ -159,8 +159,10 @@ func (im *Import) writeState() error {
 // is deleted. Nothing may be applied within either meanwhile.
 func (im *Import) Install(replaces keyspace.Bounds) error {
 	im.category = vfs.WriteCategoryUnspecified
+	deleted := extentsOf(im.state.Range.Bounds)
 	if bounds := im.state.Range.Bounds; replaces.Last > bounds.Last {
 		_, shed := replaces.SplitAt(bounds.Last + 1)
+		deleted = append(deleted, extentsOf(shed)...)
 		for _, e := range extentsOf(shed) {
 			if err := im.finishFile(e); err != nil {
 				return err
@@ -174,12 +176,35 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 	}
 	im.store.writing.Lock()
 	defer im.store.writing.Unlock()
+	publish, err := im.deleteFromRuns(deleted)
+	if err != nil {
+		return err
+	}
 	im.store.forget(replaces)
 	im.store.forget(im.state.Range.Bounds)
 	im.store.packsDeleted.Store(true)
 	im.store.yield(ReplicaDropped)
 	defer im.store.noteErased(replaces)
-	return im.store.ingest(im.paths, SnapshotAdded)
+	return im.store.ingest(im.paths, publish)
+}
+
+// deleteFromRuns stages a file that takes some extents out of the runs of own IDs, if those have any part of them. The
+// caller has the store's writing.
+//
+// A table's last description may still be in the memtable, with the changes that it rests on. Pebble flushes those before
+// it ingests a file that has the same key.
+func (im *Import) deleteFromRuns(deleted []extent) (publish func(), err error) {
+	for _, e := range deleted {
+		im.store.ownIDs.delete(e)
+	}
+	changes, publish := im.store.ownIDs.takeEdit()
+	if len(changes) == 0 {
+		return publish, nil
+	}
+	if err := im.openFile(); err != nil {
+		return nil, err
+	}
+	return publish, im.closeFile(writeRunTables(changes, im.file.Set, im.file.Delete))
 }
 
 // Discard deletes the files of an import that will not be installed.

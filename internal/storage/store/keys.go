@@ -17,6 +17,7 @@ import (
 //	sectionApplied     range            → index, term, eval.Meta
 //	sectionRange       range            → cell.Range as JSON; alone, it is a tombstone
 //	sectionWhole                        → nothing; see Store.MarkWhole
+//	sectionRunTables   file             → the description of a table of package idrun
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
 //	sectionKept        table, position, key → eval.Row, as it was at the range's eval.Cut
@@ -33,6 +34,7 @@ const (
 	sectionApplied   section = 0x01
 	sectionRange     section = 0x02
 	sectionWhole     section = 0x03
+	sectionRunTables section = 0x04
 	sectionRows      section = 0x10
 	sectionExpiries  section = 0x11
 	sectionKept      section = 0x12

@@ -110,9 +110,14 @@ type pair struct {
 
 // pairs yields a copy of each key in e, with its value.
 func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
+	return pairsOf(func(visit func(key, value []byte) bool) error { return walk(s.db, e, visit) })
+}
+
+// pairsOf yields a copy of whatever a walk lends.
+func pairsOf(walk func(visit func(key, value []byte) bool) error) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		wanted := true
-		err := walk(s.db, e, func(key, value []byte) bool {
+		err := walk(func(key, value []byte) bool {
 			wanted = yield(pair{key: bytes.Clone(key), value: bytes.Clone(value)}, nil)
 			return wanted
 		})

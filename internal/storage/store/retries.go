@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"hash/maphash"
 	"iter"
@@ -150,26 +151,38 @@ func (k *seeker) findDated(s *Store, sought Key, found *slotRecords) error {
 }
 
 // findUndated looks in every slot, because each may have a record of another use of the ID.
-func (k *seeker) findUndated(s *Store, sought Key, found *slotRecords) error {
+func (k *seeker) findUndated(s *Store, sought Key, found *slotRecords) (err error) {
 	var scratch [64]byte
 	key := retryKey(scratch[:0], 0, sought.Table, sought.Position, sought.ID)
+	runs := s.ownIDs.runs.View()
+	key[0] = byte(retrySection(eval.Slots))
+	mayBeInRuns := !runs.Lacks(key, eval.Slots)
 	for slot := range eval.AllSlots {
-		if key[0] = byte(retrySection(slot)); found.settled[slot] || s.filters.Lacks(key, true) {
+		if found.settled[slot] {
 			continue
 		}
-		record, exists, err := k.get(s, retrySection(slot), sought.Table, sought.Position, key[dataPrefixSize:])
-		if err != nil {
-			return err
+		key[0] = byte(retrySection(slot))
+		var exists bool
+		if slot >= eval.Slots && mayBeInRuns {
+			if found.records[slot], exists, err = runs.Get(key); err != nil {
+				return classify(err)
+			}
 		}
-		if found.records[slot] = record; !exists {
+		if exists || s.filters.Lacks(key, true) {
+			continue
+		}
+		if found.records[slot], exists, err = k.get(s, retrySection(slot), sought.Table, sought.Position, key[dataPrefixSize:]); err != nil {
+			return err
+		} else if !exists {
 			s.vainSearches.Add(1)
 		}
 	}
 	return nil
 }
 
-// writeRetries gives each record of an undated ID a key of its own, and packs the others. See journal/6110.
-func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
+// writeRetries clears slots, packs the records of dated IDs, and gives each other record of the first ring a key of its own.
+// It leaves those of the second for writeLasting.
+func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) (lasting [eval.Slots][]place) {
 	for slot, at := range b.clearedAt {
 		if at > 0 {
 			s.deleteExtent(batch, extentOf(retrySection(slot), bounds))
@@ -179,7 +192,7 @@ func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buf
 		}
 	}
 	dated, undated := b.placesOfRetries()
-	for slot, places := range undated {
+	for slot, places := range undated[:eval.Slots] {
 		for retry := range b.retriesAt(places) {
 			s.key = retryKey(s.key[:0], slot, bounds.Table, retry.Position, retry.ID)
 			batch.Set(s.key, retry.Record, nil)
@@ -192,9 +205,11 @@ func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buf
 		}
 		packs.finish()
 	}
+	return [eval.Slots][]place(undated[eval.Slots:])
 }
 
-// placesOfRetries returns the records that each slot keeps, sorted. Those of one ID stay in the order of their entries.
+// placesOfRetries returns the records that each slot keeps, sorted. Undated ones are in order of key.
+// Those of one ID stay in the order of their entries.
 func (b *buffer) placesOfRetries() (dated [eval.Slots][]place, undated [eval.AllSlots][]place) {
 	for i, it := range b.retries.all() {
 		if !b.keeps(i) {
@@ -214,10 +229,21 @@ func (b *buffer) placesOfRetries() (dated [eval.Slots][]place, undated [eval.All
 	byRank := func(p, q place) int {
 		return cmp.Compare(uint64(p.rank)<<32|uint64(p.index), uint64(q.rank)<<32|uint64(q.index))
 	}
-	for _, slots := range [...][][]place{dated[:], undated[:]} {
-		for slot := range slots {
-			slots[slot] = sortPlaces(slots[slot], byRank)
+	byKey := func(p, q place) int {
+		if p.rank != q.rank {
+			return cmp.Compare(p.rank, q.rank)
 		}
+		var first, second [32]byte
+		idAt := func(at place, into []byte) []byte {
+			return kv.AppendRequestID(into, b.retryOf(*b.retries.at(int(at.index))).ID)
+		}
+		return cmp.Or(bytes.Compare(idAt(p, first[:0]), idAt(q, second[:0])), cmp.Compare(p.index, q.index))
+	}
+	for slot := range dated {
+		dated[slot] = sortPlaces(dated[slot], byRank)
+	}
+	for slot := range undated {
+		undated[slot] = sortPlaces(undated[slot], byKey)
 	}
 	return dated, undated
 }

@@ -59,11 +59,16 @@ func (s *Store) loadPack(key, value []byte) (_, records []byte, err error) {
 func (s *Store) CollectRetryFiles(ctx context.Context) error {
 	s.writing.Lock() // No spill is between finishing its file and committing its keys.
 	s.packsDeleted.Store(false)
-	sizes, snapshot := s.retryFiles.Sizes(), s.db.NewSnapshot()
+	sizes, snapshot, runs := s.retryFiles.Sizes(), s.db.NewSnapshot(), s.ownIDs.runs.View()
 	s.writing.Unlock()
 	used, err := usedBytes(ctx, snapshot, sizes)
 	if err = errors.Join(err, snapshot.Close()); err != nil {
 		return err
+	}
+	for n, size := range runs.Files() {
+		if used[n] = size; sizes[n] < size {
+			return errMissing(n)
+		}
 	}
 	s.yield(RetryFilesCounted)
 
@@ -92,6 +97,10 @@ func (s *Store) CollectRetryFiles(ctx context.Context) error {
 	return s.retryFiles.Retire(unused...)
 }
 
+func errMissing(n retryfile.Number) error {
+	return corrupt(fmt.Errorf("retry file %d is missing, or too short", n))
+}
+
 // overdueFiles chooses the sparse files to empty, as far as the disk has room for a copy of what is in use.
 func (s *Store) overdueFiles(used map[retryfile.Number]int64) map[retryfile.Number]bool {
 	overdue, moved := map[retryfile.Number]bool{}, int64(0)
@@ -112,7 +121,7 @@ func usedBytes(ctx context.Context, r pebble.Reader, sizes map[retryfile.Number]
 		if err = malformed; inFile {
 			used[ref.File] += ref.Length
 			if ref.Offset+ref.Length > sizes[ref.File] {
-				err = corrupt(fmt.Errorf("retry file %d is missing, or too short", ref.File))
+				err = errMissing(ref.File)
 			}
 		}
 		return err == nil && ctx.Err() == nil
@@ -152,16 +161,24 @@ func (s *Store) tendRetryFiles(ctx context.Context) error {
 	if s.ShortOfSpace() {
 		every = collectEveryWhenShort
 	}
-	if s.tended%every == 1 && (s.packsDeleted.Load() || len(s.sparse) > 0) {
+	unused, awaitFlush := s.ownIDs.takeUnused()
+	if err := s.retryFiles.Retire(unused...); err != nil {
+		return err
+	}
+	if s.tended%every == 1 && (s.packsDeleted.Load() || len(s.sparse) > 0 || awaitFlush) {
 		return s.CollectRetryFiles(ctx)
 	}
-	return s.retryFiles.Retire()
+	return nil
 }
 
 // retryFileShare estimates the bytes that are in retry files for so many bytes of packs in Pebble.
 func (s *Store) retryFileShare(packs uint64) (uint64, error) {
 	var files int64
-	for _, size := range s.retryFiles.Sizes() {
+	sizes := s.retryFiles.Sizes()
+	for n := range s.ownIDs.runs.View().Files() {
+		delete(sizes, n)
+	}
+	for _, size := range sizes {
 		files += size
 	}
 	if files == 0 {

@@ -23,6 +23,9 @@ func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
 		if err != nil {
 			return 0, classify(err)
 		}
+		if e.section().holdsLastingRetries() {
+			inFiles = s.ownIDs.runs.View().Size(e.span())
+		}
 		total += size + inFiles
 	}
 	return total, nil

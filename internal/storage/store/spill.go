@@ -61,8 +61,8 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 	return s.spillWith(due, s.writeFrozen)
 }
 
-// spill commits a holding's buffer, with whatever also adds. It writes no file, and so needs no space on the disk. The
-// caller has s.writing.
+// spill commits a holding's buffer, with whatever also adds. It needs no space on the disk.
+// The caller has s.writing.
 func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
 	return s.spillWith([]*holding{h}, func(all []frozen) error { return s.writeBatch(all, batch, also) })
 }
@@ -118,17 +118,20 @@ func (s *Store) writeFrozen(all []frozen) error {
 
 func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.Batch) error) error {
 	defer batch.Reset()
+	defer func() { s.ownIDs.edit = nil }()
+	lasting := make([]lastingRecords, len(all))
 	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
-	for _, f := range all {
+	for i, f := range all {
 		s.spilled, s.packs = f.state.Index, 0
 		writeApplied(batch, &f.state)
 		s.writeChanges(batch, f.bounds.Table, f.buffer)
 		s.writeKept(batch, f.bounds, f.buffer)
-		s.writeRetries(batch, f.bounds, f.buffer)
+		lasting[i] = lastingRecords{f, s.writeRetries(batch, f.bounds, f.buffer)}
 		s.writeBacklog(batch, f.holding, f.bounds, f.buffer)
 		s.writeDeleteLog(batch, f.bounds, &f.deletes)
 	}
-	if err := also(batch); err != nil {
+	if err := errors.Join(s.writeLasting(batch, lasting), also(batch)); err != nil {
+		s.packsDeleted.Store(true) // One of its two files may be left.
 		return err
 	}
 	return s.commit(batch)
@@ -139,6 +142,7 @@ func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
 	batch.DeleteRange(e.start, e.end, nil)
 	s.rangeDeletions.Add(1)
 	s.deletes = true
+	s.ownIDs.delete(e)
 	if e.section().holdsPacks() {
 		s.packsDeleted.Store(true)
 	}
@@ -146,6 +150,8 @@ func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
 
 // commit and ingest are the only ways in which rows and records may enter the tree. The caller has s.writing.
 func (s *Store) commit(batch *pebble.Batch) error {
+	changes, publish := s.ownIDs.takeEdit()
+	writeRunTables(changes, func(k, v []byte) error { return batch.Set(k, v, nil) }, func(k []byte) error { return batch.Delete(k, nil) })
 	size := int64(batch.Len())
 	s.inMemtables.Add(size)
 	hashes, sections, err := filterHashes(batch)
@@ -159,13 +165,19 @@ func (s *Store) commit(batch *pebble.Batch) error {
 	}
 	s.yield(BatchCommitted)
 	s.filters.Add(hashes, sections)
+	if err == nil {
+		publish()
+	}
 	return errors.Join(err, s.changed())
 }
 
 // ingest adds table files, all or none. They are durable at once.
-func (s *Store) ingest(paths []string, added Point) error {
+func (s *Store) ingest(paths []string, publish func()) error {
 	err := s.db.Ingest(context.Background(), paths)
-	s.yield(added)
+	s.yield(SnapshotAdded)
+	if err == nil {
+		publish()
+	}
 	return errors.Join(classify(errors.Join(err, s.filters.Refresh())), s.changed())
 }
 

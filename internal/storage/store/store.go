@@ -28,6 +28,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/idrun"
 	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
 	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
 )
@@ -75,6 +76,9 @@ type Options struct {
 func (o Options) rowCacheMemory() int64 { return o.CacheSize / 5 }
 func (o Options) filterMemory() int64   { return o.CacheSize / 5 }
 
+// The rest of MaxOpenFiles is for Pebble.
+func (o Options) openRetryFiles() int { return cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles) / 4 }
+
 // A Store is safe for concurrent use, but calls to Apply must not overlap.
 type Store struct {
 	db        *pebble.DB
@@ -96,6 +100,7 @@ type Store struct {
 
 	bulkSize     int
 	retryFiles   *retryfile.Folder
+	ownIDs       ownIDs
 	packsDeleted atomic.Bool              // Since the last collection began.
 	sparse       map[retryfile.Number]int // For how many collections each file has been so.
 	maxSparse    int
@@ -182,12 +187,23 @@ func Open(o Options) (*Store, error) {
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
 	s.filters, err = openFilters(s.db, o)
 	if err == nil {
-		s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"))
+		err = s.openRetryFiles(o)
 	}
 	if err := errors.Join(err, checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+func (s *Store) openRetryFiles(o Options) (err error) {
+	if s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"), o.openRetryFiles()); err != nil {
+		return err
+	}
+	runs, err := readRuns(s.db, s.retryFiles)
+	if err == nil {
+		s.ownIDs.runs = idrun.New(runs, idrun.Options{Memory: o.filterMemory() / 2, Tiny: o.BulkSize > 0})
+	}
+	return err
 }
 
 // maxGarbage is the share of the blob files that may be dead values.
@@ -238,7 +254,7 @@ func pebbleOptions(o Options) *pebble.Options {
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
 		},
 	}
-	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles))
+	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles)-o.openRetryFiles())
 	options.Experimental.LevelMultiplier = 5
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	// A new key must pass a dozen filters. Only one is of the last level, which has most of the keys.
@@ -291,6 +307,9 @@ func (s *Store) Close() error {
 	if s.guard != nil {
 		s.guard.closing.Store(true)
 	}
+	if s.retryFiles != nil {
+		s.retryFiles.Close()
+	}
 	return errors.Join(s.changed(), s.db.Close())
 }
 
@@ -317,11 +336,13 @@ func (s *Store) flushMemtable() error {
 	if err := s.awaitReusableMemtable(); err != nil {
 		return err
 	}
+	ended := s.ownIDs.beginFlush()
 	flushed, err := s.filters.Flush()
 	if err != nil {
 		return classify(err)
 	}
 	<-flushed
+	ended()
 	s.yield(MemtableFlushed)
 	return classify(s.filters.Refresh())
 }

@@ -11,7 +11,8 @@ import (
 func (s *Store) Tend(ctx context.Context) error {
 	s.tended++
 	return errors.Join(
-		s.tendFilters(ctx), s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.tendRetryFiles(ctx), s.dropSeekers(),
+		s.tendFilters(ctx), s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.MergeOwnIDs(ctx), s.tendRetryFiles(ctx),
+		s.dropSeekers(),
 	)
 }
 
