@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -49,4 +50,13 @@ func TestStoryUndatedRetriesSurvivePowerCutsDuringSpills(t *testing.T) {
 			}
 		}
 	})
+}
+
+// These are the usual seeds, but every write has its caller's own ID, and every spill of a few writes makes a run of them.
+func TestOwnIDSeeds(t *testing.T) {
+	const enough = 6
+	run := func(seed uint64, trace io.Writer) Outcome {
+		return runAdjusted(seed, trace, func(s *settings) { s.ownIDs, s.background.maintenance = true, true })
+	}
+	sweep(t, run, seedsToRun(enough), enough, Happenings{writeAcknowledged, retryFilesCollected, rangeSplit})
 }
