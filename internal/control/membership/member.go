@@ -115,6 +115,9 @@ type Config struct {
 	Policy placement.Policy
 
 	Now func() time.Time // The machine's wall clock. Nil for the real one.
+
+	// Stolen, if set, returns the time of adminapi.Usage.StolenSeconds.
+	Stolen func() time.Duration
 }
 
 // ErrMisconfigured is wrapped by every error that only a person can put right,

@@ -250,4 +250,7 @@ type Usage struct {
 	PID        int     `json:"pid"`
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSSBytes   uint64  `json:"rss_bytes"`
+
+	// StolenSeconds is how long the host of the node's virtual machine has withheld an average one of its processors.
+	StolenSeconds float64 `json:"stolen_seconds"`
 }

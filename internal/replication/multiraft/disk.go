@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/sickness"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
@@ -19,6 +20,7 @@ type disk struct {
 	store *store.Store
 
 	stopwatch func() time.Duration
+	stages    *stats.Stages
 	detector  *sickness.Detector // It is told how long each sync of the log takes.
 
 	syncing   time.Duration // Since when, or replica.Never.
@@ -53,7 +55,7 @@ type pendingUpdate struct {
 
 func newDisk(config Config, detector *sickness.Detector) disk {
 	return disk{
-		shell: config.Shell, log: config.Log, store: config.Store, stopwatch: config.Stopwatch, detector: detector,
+		shell: config.Shell, log: config.Log, store: config.Store, stopwatch: config.Stopwatch, stages: config.Stages, detector: detector,
 		syncing: replica.Never, applying: replica.Never, spilling: replica.Never,
 		applied: map[cell.RangeID]uint64{}, erased: map[cell.RangeID]bool{},
 	}
@@ -143,6 +145,7 @@ func (d *disk) sync(now time.Duration) {
 	d.shell.Background(perform, func() {
 		d.detector.NoteSync(took, write.Size())
 		d.noteSyncTime(took)
+		d.stages[stats.Sync].Note(took)
 		d.log.Synced(write)
 		waiting := d.afterThis
 		d.syncing, d.afterThis = replica.Never, nil
@@ -211,7 +214,10 @@ func (d *disk) finish(p pendingUpdate) {
 
 func (d *disk) spill(now time.Duration) {
 	d.spilling = now
-	d.shell.Background(d.store.Spill, func() { d.spilling = replica.Never })
+	d.shell.Background(d.store.Spill, func() {
+		d.spilling = replica.Never
+		d.stages[stats.Spill].Note(d.stopwatch() - now)
+	})
 }
 
 // write flushes a change of the metadata range's members while its founder is the only voter, or the only old one. A founder

@@ -45,6 +45,7 @@ type loop struct {
 	running  sync.WaitGroup // The loop and its background work.
 
 	iterations stats.Timer // How long each iteration took.
+	stages     stats.Stages
 
 	keepAlive *keepAlive
 	clients   atomic.Int64 // How many are connected, in any protocol.
