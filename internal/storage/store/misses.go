@@ -5,6 +5,8 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 )
 
 // A lookup is a key that may turn out to be a Miss, with its replica.
@@ -79,7 +81,7 @@ func (s *Store) isUncached(l *lookup) bool {
 	case l.IsScan():
 		return !l.key.Scan.Feed || s.feedIsInTree(l.key)
 	case !id.IsZero():
-		return !id.Dated() || !l.records.lack(l.key.Position, id, s.sessions)
+		return !l.spilled.LacksDated(l.key.Position, id, s.sessions)
 	case s.cache.has(l.name): // If it has a row, it does not matter who else does.
 		return false
 	}
@@ -92,7 +94,7 @@ func (k *Key) nameIn(h *holding) counterName {
 	if k.ID.IsZero() {
 		return nameOf(h.life, k.Position, k.Key)
 	}
-	return counterName{hashOfID(k.Position, k.ID), k.ID.Seq + h.life}
+	return counterName{retries.Hash(k.Position, k.ID), k.ID.Seq + h.life}
 }
 
 func (k *Key) isUndated() bool { return !k.ID.IsZero() && !k.ID.Dated() }

@@ -204,9 +204,9 @@ func TestPowerLossAtAnyStepOfSpillsMergesAndInstallsLeavesTheOwnIDsOfWholeEntrie
 	for step := range 14 {
 		apply(m.entry(), r, source)
 		r.must(r.Spill())
-		before := len(r.retryFiles.Sizes())
+		before := len(r.retries.Files.Sizes())
 		r.must(r.MergeOwnIDs(t.Context()))
-		merged = merged || len(r.retryFiles.Sizes()) > before
+		merged = merged || len(r.retries.Files.Sizes()) > before
 		if step%4 == 3 {
 			r.must(errors.Join(r.Flush(), r.Tend(t.Context())))
 		}
@@ -274,7 +274,7 @@ func TestARangesSizeCountsItsRunsOnce(t *testing.T) {
 	e.Retries = append(e.Retries, filling("dated", 0).Retries...)
 	r.spillEntry(r.created(1), e)
 	r.must(r.Flush())
-	onDisk := uint64(slices.Max(slices.Collect(maps.Values(r.retryFiles.Sizes()))))
+	onDisk := uint64(slices.Max(slices.Collect(maps.Values(r.retries.Files.Sizes()))))
 	if size, err := r.Size(keyspace.Whole(1)); size < onDisk || size > onDisk*11/10 {
 		t.Errorf("a run of %d bytes counts for %d: %v", onDisk, size, err)
 	}

@@ -6,6 +6,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // A Key names a row, a retry record, or the page of a scan.
@@ -55,7 +57,7 @@ func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
 		k.warmFeed(s, key)
 	} else if key.Scan != nil {
 		eval.RehearseScan(treeRows{s}, key.Table, key.Position, key.Scan)
-	} else if found := new(slotRecords); k.findRetry(s, key, found) == nil && found.best() == nil {
+	} else if l := (retries.Lookup{Table: key.Table, Position: key.Position, ID: key.ID}); k.findRetry(s, &l) == nil && l.Best() == nil {
 		s.absent.add(m.name, commits)
 	}
 }
@@ -66,7 +68,7 @@ func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
 // It stops once all the fetches under way hold FetchMemory, because no limit on requests has applied yet. The other rows
 // are read when they are needed, if their requests are admitted.
 func (s *Store) Fetch(misses []Miss) (err error) {
-	err = classify(s.filters.Repair())
+	err = tree.Classify(s.filters.Repair())
 	own, commits := s.borrowSeeker()
 	s.yield(PrefetchBegun)
 	rows := make([]fetchedRow, len(misses))
@@ -168,7 +170,7 @@ func closeSeekers(seekers ...*seeker) error {
 	for _, k := range seekers {
 		err = errors.Join(err, k.close())
 	}
-	return classify(err)
+	return tree.Classify(err)
 }
 
 func (f *fetched) put(name counterName, row fetchedRow, limit int) {

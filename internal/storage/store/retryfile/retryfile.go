@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,11 @@ var ErrDamaged = errors.New("retry records are damaged")
 
 // Category is that of every file. A writer that finds no space gives its file up.
 const Category vfs.DiskWriteCategory = "retry-records"
+
+// IsNoSpace reports whether a write has failed for lack of blocks, inodes or quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // A Number names a file.
 type Number uint64
