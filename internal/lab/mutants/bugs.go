@@ -111,7 +111,7 @@ var Bugs = []Bug{
 		Name:  "stale-absence",
 		Story: "a key that reading ahead found absent still counts as absent after a spill has stored it",
 		Store: true,
-		edits: []edit{{file: "internal/storage/store/misses.go", old: "name[1], commits})", new: "name[1]})"}},
+		edits: []edit{{file: "internal/storage/store/misses.go", old: "name[1], count})", new: "name[1]})"}},
 	},
 	{
 		Name:  "lasting-id-not-sought",

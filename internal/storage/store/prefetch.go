@@ -25,8 +25,9 @@ type Key struct {
 type Miss struct {
 	Request int // That of its Key.
 
-	key  Key
-	name counterName
+	key    Key
+	name   counterName
+	spills uint64 // Of its replica, before anything was read.
 }
 
 // IsScan reports whether the miss is a whole page.
@@ -52,13 +53,13 @@ const DefaultFetchMemory = 16 << 20
 
 // warm reads a page or a record, and notes only an absence. The blocks stay in Pebble's cache or the kernel's. If the read
 // fails, either a file has gone meanwhile, or the real read will fail too.
-func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
+func (k *seeker) warm(s *Store, m *Miss) {
 	if key := m.key; key.Scan != nil && key.Scan.Feed {
 		k.warmFeed(s, key)
 	} else if key.Scan != nil {
 		eval.RehearseScan(treeRows{s}, key.Table, key.Position, key.Scan)
 	} else if l := (retries.Lookup{Table: key.Table, Position: key.Position, ID: key.ID}); k.findRetry(s, &l) == nil && l.Best() == nil {
-		s.absent.add(m.name, commits)
+		s.absent.add(m.name, m.spills)
 	}
 }
 
@@ -80,7 +81,7 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 			break
 		}
 		if !misses[i].isRow() {
-			own.warm(s, &misses[i], commits)
+			own.warm(s, &misses[i])
 			continue
 		}
 		// The filters are consulted after the seeker has been borrowed, so they have every key of so many commits.

@@ -47,8 +47,9 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 				b.findRetry(&l)
 			}
 		}
-		sought := Key{Position: p, ID: id}
-		inTree = !h.spilled.LacksDated(p, id, s.sessions) && !s.absent.has(sought.nameIn(h), s.commits)
+		name := (&Key{Position: p, ID: id}).nameIn(h)
+		inTree = !h.spilled.LacksDated(p, id, s.sessions) &&
+			!h.spilled.StillLacks(name[0], func(spills uint64) bool { return s.absent.has(name, spills) })
 	}
 	if inTree {
 		if err := s.seeker.findRetry(s, &l); err != nil {

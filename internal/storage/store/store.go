@@ -115,7 +115,7 @@ type Store struct {
 	spillSize  int
 	cache      rowCache
 	sessions   retries.Sessions
-	absent     absences
+	absent     *absences
 
 	mu       sync.Mutex // The event loop waits for this, so nothing may hold it for long.
 	holdings holdings
@@ -160,6 +160,7 @@ func Open(o Options) (*Store, error) {
 	s.spillSize = min(s.bufferSize, s.bufferSize/4+4<<20+rand.N(24<<20))
 	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
 	s.cache = newRowCache(o.rowCacheMemory())
+	s.absent = new(absences)
 	s.sessions = make(retries.Sessions, 1+o.CacheSize/256/8)
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {

@@ -97,6 +97,10 @@ func TestANewUndatedIDTakesFewReadsWithAnyMemory(t *testing.T) {
 	if reads.Store(0); r.countUndated(1<<20, 1) > 0 || reads.Load() > 0 {
 		t.Errorf("a new ID that had been read ahead took %d reads, or was found", reads.Load())
 	}
+	r.spillEntry(state, turnTo(eval.Slots, undatedRecords(1<<21, 1)))
+	if reads.Store(0); r.countUndated(1<<20, 1) > 0 || reads.Load() > 0 {
+		t.Errorf("after a spill of another ID it took %d reads, or was found", reads.Load())
+	}
 }
 
 func TestEachSlotHasTablesOfItsOwnAndIsClearedAlone(t *testing.T) {

@@ -23,6 +23,7 @@ func Hash(p keyspace.Position, id kv.RequestID) uint64 {
 // A Summary is what memory knows of the records that one replica has spilled. The ID of a request
 // that was refused comes back within seconds, and under overload thousands do.
 type Summary struct {
+	spills uint64       // How many have had records.
 	recent []spilledIDs // The latest few spills. It is never changed in place.
 	newest kv.Timestamp // No other has an ID born later.
 	found  kv.Timestamp // No ID born later was there when the Summary was begun.
@@ -66,17 +67,16 @@ func (s Summary) With(count int, records iter.Seq[eval.Retry], ss Sessions) Summ
 	}
 	ids := spilledIDs{filter: tablefilter.NewBloom(count, idsPerLine)}
 	for retry := range records {
-		if !retry.ID.Dated() {
-			continue
-		}
 		ids.filter.Add(Hash(retry.Position, retry.ID))
-		ss.add(retry.ID)
-		ids.newest = max(ids.newest, retry.ID.Born)
+		if retry.ID.Dated() {
+			ss.add(retry.ID)
+			ids.newest = max(ids.newest, retry.ID.Born)
+		}
 	}
 	if len(s.recent) == RecentSpills {
 		s.newest, s.recent = max(s.newest, s.recent[0].newest), s.recent[1:]
 	}
-	s.recent = append(slices.Clip(s.recent), ids)
+	s.spills, s.recent = s.spills+1, append(slices.Clip(s.recent), ids)
 	return s
 }
 
@@ -93,4 +93,19 @@ func (s *Summary) LacksDated(p keyspace.Position, id kv.RequestID, ss Sessions) 
 		return id.Born <= ids.newest && !ids.filter.Lacks(hash)
 	}
 	return id.Born > s.newest && !slices.ContainsFunc(s.recent, mayHave)
+}
+
+// Spills counts those that the summary has.
+func (s *Summary) Spills() uint64 { return s.spills }
+
+// StillLacks reports whether the tree lacked an ID after one of the last few spills, and no later one has brought it. So a
+// lookup that was made ahead of need outlives a spill, and the event loop does not read the disk again for every ID in flight.
+func (s *Summary) StillLacks(hash uint64, lackedAfter func(spills uint64) bool) bool {
+	const few = 3
+	for back := 0; !lackedAfter(s.spills - uint64(back)); back++ {
+		if back == min(few, len(s.recent)) || !s.recent[len(s.recent)-1-back].filter.Lacks(hash) {
+			return false
+		}
+	}
+	return true
 }
