@@ -110,14 +110,13 @@ func (e *Edit) Apply(step *Step) (isUsed bool) {
 	return isUsed
 }
 
-// dueMerge looks only among the runs that are later than those of the merges under way. A node that is short of space merges
-// nothing for the sake of lookups, since the inputs are freed only after a flush.
+// dueMerge looks only among the runs that are later than those of the merges under way.
 func (s *Set) dueMerge(v *View, shortOfSpace bool) (m merge, due bool) {
 	runs := v.runs
 	if n := len(s.merging); n > 0 {
 		runs = slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return r[0].rank <= s.merging[n-1].latest })
 	}
-	if n := s.runsToMerge(runs); n > 1 && !shortOfSpace {
+	if n := s.runsToMerge(runs, shortOfSpace); n > 1 {
 		var live []Span
 		for _, t := range slices.Concat(runs[:n]...) {
 			live = append(live, t.live.hull())
@@ -130,13 +129,16 @@ func (s *Set) dueMerge(v *View, shortOfSpace bool) (m merge, due bool) {
 	return sparsest(v, shortOfSpace)
 }
 
-// runsToMerge returns how many of the latest runs should become one.
-func (s *Set) runsToMerge(runs []run) (n int) {
+// runsToMerge returns how many of the latest runs should become one. A node that is short of space leaves the large ones,
+// since a merge frees its inputs only after a flush.
+func (s *Set) runsToMerge(runs []run, shortOfSpace bool) (n int) {
 	large := largeRunShare * float64(s.memory) * keysPerLine / tablefilter.LineSize
 	var laterRecords float64
 	for i, r := range runs {
 		records, ratio := r.records(), float64(smallRunRatio)
-		if records >= large {
+		if records >= large && shortOfSpace {
+			break
+		} else if records >= large {
 			ratio = largeRunRatio
 		}
 		if laterRecords >= ratio*records {

@@ -67,7 +67,7 @@ func (f *Folder) borrow(n Number) (*handle, error) {
 	if h != nil {
 		return h, nil
 	}
-	opened, err := f.fs.Open(f.path(n), vfs.RandomReadsOption)
+	opened, err := f.fs.Open(f.path(n))
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
 // Package retryfile keeps retry records in files beside Pebble.
 //
-// Nearly every write leaves a record, which lives for a quarter of an hour and is hardly ever read. So records are
-// written once, in packs, and are never compacted. The store keeps a Ref to each pack in Pebble. A file is synced
-// before any Ref to it exists, never changes afterwards, and is deleted whole once no Ref to it can return.
+// Nearly every write leaves a record, which is hardly ever read. A file is a sequence of packs, which are the records of
+// dated IDs or the blocks of package idrun. Pebble keeps a Ref to each pack, or to the block from which it is reached. A file
+// is synced before any Ref to it exists, never changes afterwards, and is deleted whole once no Ref to it can return.
 package retryfile
 
 import (
