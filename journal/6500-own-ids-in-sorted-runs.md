@@ -86,4 +86,3 @@ A log of our own would still write them, and would need its own cleaning, and a 
 - Each page of an export or a backfill parses every table's description, which is about 2 MB with a full window.
 - The lookups of one batch could share their waits for memory. That is about 0.3 µs.
 - Dated ids still go in packs. They were not tried in runs.
-- The simulation's disks refuse no write and have no bad sector. Those faults are tested on the store alone, in `ownids_test.go` and in package `idrun`.

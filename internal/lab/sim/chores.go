@@ -101,6 +101,9 @@ func (cs *chores) advance(c *chore) {
 	case at == interleave.WaitingForLock:
 		c.blocked = true
 	default:
+		if at == store.OwnIDsMerged {
+			cs.process.site.tally[ownIDsMerged]++
+		}
 		if at != logWritten {
 			cs.process.site.tracef(cs.process.machine, "has background work at: %s", at)
 		}
