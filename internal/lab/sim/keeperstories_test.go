@@ -25,10 +25,15 @@ func tellOfKeepers(t *testing.T, settings fleetSettings, story func(*scene)) {
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 		sc.settle()
-		sc.expect("the keeper was verified", func() bool { return sc.logReport(*sc.span().Keeper).Verified })
-		sc.wait(time.Second)
+		sc.expectKeeper()
 		story(sc)
 	})
+}
+
+// expectKeeper waits until the watched span's home counts on a keeper.
+func (sc *scene) expectKeeper() {
+	sc.expect("the keeper was verified", func() bool { return sc.span().Keeper != nil && sc.logReport(*sc.span().Keeper).Verified })
+	sc.wait(time.Second)
 }
 
 // A checkout is a few callers who make one waiting write after another, all over the watched span.

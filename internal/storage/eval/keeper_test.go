@@ -21,7 +21,7 @@ type tables = [2]keyspace.TableID
 
 // keptBy gives a home a revision of its first epoch, and confirms that if the range is cold.
 func (r copyRig) keptBy(revision fleet.Revision, followers, keepers tables) eval.Assigned {
-	a := eval.Assign{Bounds: wholeCopy, Role: eval.Role{Epoch: 1, Revision: revision, Mode: eval.Home}, Followers: followers, Keepers: keepers, WantsKeeper: true}
+	a := eval.Assign{Bounds: wholeCopy, Role: eval.Role{Epoch: 1, Revision: revision, Mode: eval.Home}, Followers: followers, Keepers: keepers}
 	answer, _ := control[eval.Assigned](r, eval.Control{Assign: &a})
 	a.Confirms = answer.Leadership
 	answer, _ = control[eval.Assigned](r, eval.Control{Assign: &a})

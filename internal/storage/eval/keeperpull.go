@@ -185,7 +185,8 @@ func (g *gate) awaits(id keyspace.TableID) bool {
 	return g.cold && id != 0 && !slices.Contains(g.compared, id)
 }
 
-// agreesWith reports whether the range is known to have all that its keepers have. A cold one must first be sure which they are.
+// agreesWith reports whether the range is known to have all that its keepers have. A cold one must first be sure which they are,
+// since its disks may be from before it had any.
 func (g *gate) agreesWith(k *Keepers) bool {
-	return !k.possible() || !k.ahead() && !g.awaits(k.Current.Log) && !g.awaits(k.Old.Log) && (g.current || !g.cold)
+	return !k.ahead() && !g.awaits(k.Current.Log) && !g.awaits(k.Old.Log) && (g.current || !g.cold)
 }
