@@ -32,7 +32,7 @@ func tellOfKeepers(t *testing.T, settings fleetSettings, story func(*scene)) {
 
 // expectKeeper waits until the watched span's home counts on a keeper.
 func (sc *scene) expectKeeper() {
-	sc.expect("the keeper was verified", func() bool { return sc.span().Keeper != nil && sc.logReport(*sc.span().Keeper).Verified })
+	sc.expect("the keeper counted", func() bool { return sc.span().WithoutCandidate().Keeper != nil })
 	sc.wait(time.Second)
 }
 
@@ -189,7 +189,7 @@ func TestStoryATailJoinsOnToAStandbyThatHasHadNothingSinceAMove(t *testing.T) {
 			return pull != nil && pull.Epoch > before.Epoch && p.to.name == sc.span().Home.Cell && p.cmd.Table == sc.span().Home.Table
 		}
 		sc.drain(sc.home)
-		sc.expect("the span had moved, and had a keeper", func() bool { return sc.span().Epoch > before.Epoch && sc.span().Keeper != nil })
+		sc.expect("the span had moved, and had a keeper", func() bool { return sc.span().Epoch > before.Epoch && sc.span().WithoutCandidate().Keeper != nil })
 		sc.serve(sc.waitedWrite())
 		report := sc.logReport(*sc.span().Keeper)
 		sc.must(report.Start == 0 && report.Through != 0, "the keeper reports %+v", report)

@@ -37,7 +37,7 @@ func (s sighting) log(span fleet.Span, k fleet.Keeper) (_ fleet.LogReport, heard
 func checkLogs(s fleet.Span, sightings map[string]sighting) (worst logFault, culprit fleet.Keeper) {
 	standby := sightings[s.Standby.Cell].standing(s, *s.Standby).stream
 	reached := standby.Watermark
-	for _, k := range s.Keepers() {
+	for _, k := range s.WithoutCandidate().Keepers() {
 		report, heard := sightings[k.Cell].log(s, k)
 		fault := logsSound
 		switch {
@@ -108,7 +108,7 @@ func (a assessment) isWhole() bool {
 // than that, because a transfer may have counted on a log.
 func (a assessment) passLogs(s *fleet.Span, retired *fleet.RetiredCopy) {
 	_, _, ofInventory := inventory.SplitTableName(s.Table)
-	switch {
+	switch *s = s.WithoutCandidate(); {
 	case fallsBack(*s) || retired.Uncertain:
 	case a.logFaults[s.ID] <= logUnverified && !slices.Contains(a.gapped, s.ID):
 		retired.Keepers, s.Keeper, s.OldKeeper = s.Keepers(), nil, nil

@@ -48,6 +48,15 @@ func (k *Keepers) find(log keyspace.TableID) *Keeper {
 	return nil
 }
 
+// oldMustHave returns the clock up to which a failover needs the Old keeper's entries. An earlier leader may have counted on
+// more than Copied, and not have stored that. But the backlog kept all that follows Copied, so a successor that counts has it.
+func (k *Keepers) oldMustHave() kv.Timestamp {
+	if k.Current.Copied == 0 {
+		return k.Replaced
+	}
+	return min(k.Old.Copied, k.Replaced)
+}
+
 // kept reports whether the range has a keeper that counts.
 func (o *Backlog) kept() bool { return o.Keepers.Current.Log != 0 }
 

@@ -137,6 +137,24 @@ func TestAnOldKeeperCountsForNothingNewAndIsNeededUntilTheStandbyHasCaughtUp(t *
 	}
 }
 
+// A restored log that is verified too early would let a failover pass for whole.
+func TestAnOldKeeperIsHeldToWhatAnEarlierLeaderMayHaveCountedOn(t *testing.T) {
+	r, old, next := newKeptHome(t, tables{standbyCopy}), testLog{id: firstLog}, testLog{id: secondLog}
+	r.write("k", "confirmed")
+	old.catchUp(r)
+	confirmed := r.leader.Shipped()
+	r.elect()
+	r.keptBy(2, tables{standbyCopy}, tables{0, firstLog})
+	restored := testLog{id: firstLog}
+	if last := restored.pull(r).Last; last < confirmed {
+		t.Errorf("the log needs only the entries up to %d, and alone confirmed %d", last, confirmed)
+	}
+	r.keptBy(3, tables{standbyCopy}, tables{secondLog, firstLog})
+	if next.catchUp(r); restored.pull(r).Last >= confirmed || !slices.Equal(next.values, []string{"confirmed"}) {
+		t.Errorf("the log was answered %+v, and its successor has %q", restored.last, next.values)
+	}
+}
+
 func TestAfterAnOverflowAKeeperVouchesOnlyForLaterEntries(t *testing.T) {
 	r, log := newKeptHome(t, tables{}), testLog{id: firstLog}
 	r.write("k", "missed")

@@ -91,7 +91,7 @@ func (p keeperPull) answer() (answer Kept, entries []byte, err error) {
 	answer.Has.Skipped = max(p.Has.Skipped, span.keeperMaySkip())
 	answer.Has.Closed = max(p.Has.Closed, answer.Has.Skipped)
 	if k == &o.Keepers.Old {
-		answer.Last = min(k.Copied, o.Keepers.Replaced)
+		answer.Last = o.Keepers.oldMustHave()
 		return answer, nil, nil
 	}
 	if err := p.acknowledge(k); err != nil {
