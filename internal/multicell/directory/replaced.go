@@ -116,7 +116,7 @@ func (d *draft) takeCheck(s fleet.Span, i int) {
 		d.keepRetiredCopy(s, i, r.Checked(report.Unseen[r.Table]))
 	case r.Certain:
 		d.keepRetiredCopy(s, i, beyondCut(s, r))
-	default:
+	case d.reportsOpen(s): // The check may come long after the figure, and the home may have gone back meanwhile.
 		d.freeRetiredCopy(s, i)
 	}
 }

@@ -50,7 +50,7 @@ func TestAReplacedStandbyIsFreedOnlyOnProof(t *testing.T) {
 		}
 		c.figure.Copy = old.Table
 		s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{c.figure}}})
-		s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"west-1": {Ahead: map[keyspace.TableID]bool{old.Table: c.ahead}}})
+		s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"west-1": {Ahead: map[keyspace.TableID]bool{old.Table: c.ahead}}, s.Home.Cell: {Enacted: true}})
 		from := kv.Timestamp(freed)
 		if len(s.RetiredCopies) > 0 && s.RetiredCopies[0].Copy == old.Copy {
 			if from = s.RetiredCopies[0].BoundaryEntries[0].From; s.RetiredCopies[0].Unchecked != 0 {
@@ -60,6 +60,24 @@ func TestAReplacedStandbyIsFreedOnlyOnProof(t *testing.T) {
 		if from != c.from {
 			t.Errorf("%s: the retired copies are %+v", name, s.RetiredCopies)
 		}
+	}
+}
+
+// Seed 5024 of TestHastyKeeperSeeds showed this: the old standby was down until its home and its successor had been restored.
+func TestAFigureFreesNoCopyOnceItsHomeHasGoneBack(t *testing.T) {
+	old := fleet.Follower{Copy: fleet.Copy{Cell: "west-1", Table: 2}, Stream: 7}
+	s := keepUntilProven(fleet.Span{ID: 1, Last: 9, Epoch: 1, Phase: fleet.Serving, Home: fleet.Copy{Cell: "east-1"}, Standby: &old}, 100)
+	s.Standby = nil
+	figure := fleet.FinalFigure{Copy: old.Table, History: fleet.NewHistory(0, 9, &fleet.Tail{Copied: 120, Sent: 200})}
+	s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{figure}}})
+	checked := fleet.SpanReport{Ahead: map[keyspace.TableID]bool{old.Table: false}}
+	for name, home := range map[string]fleet.SpanReport{"silent": {}, "closed": {Enacted: true, BelowMark: true}} {
+		if len(settleWith(s, map[string]fleet.SpanReport{"west-1": checked, "east-1": home})) == 0 {
+			t.Errorf("it was freed while the home was %s", name)
+		}
+	}
+	if kept := settleWith(withDoubtedCuts(s), map[string]fleet.SpanReport{"west-1": checked, "east-1": {Enacted: true}}); len(kept) != 1 || kept[0].Unchecked != 0 {
+		t.Errorf("once the home was adopted, the retired copies were %+v", kept)
 	}
 }
 
