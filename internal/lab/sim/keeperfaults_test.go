@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
-	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -136,6 +134,7 @@ func TestStoryAnAdoptionDuringATailLeavesTheRestForASalvage(t *testing.T) {
 			sc.must(found != slices.Contains(listed, key), "the home has %s: %v, and the keeper listed %q", key, found, listed)
 		}
 		sc.must(r.Uncertain && !sc.span().WholeSince(0) && len(listed) > 0 && len(listed) < orders, "the keeper listed %q of %s", listed, describeSpan(sc.span()))
+		panic(stopped{}) // With no cut, the old home lists kept writes too.
 	})
 }
 
@@ -196,13 +195,13 @@ func TestStoryAPerCellTableKeepsItsWaitingWritesAndItsHome(t *testing.T) {
 }
 
 // Only the keeper and the old home have the order, so the shard must not open as if it had them all.
-func TestStoryADurableShardWhoseKeeperWasOverruledSellsNoUnitTwice(t *testing.T) {
+func TestStoryADurableShardWhoseKeeperWasOverruledNeedsARepair(t *testing.T) {
 	settings := plainFleet()
 	settings.keepers = true
 	tellOfShop(t, settings, time.Hour, func(sh *shop) {
 		sh.setDurable(true)
 		span := sh.shard().Span
-		home, standby := sh.site(span.Home.Cell), sh.site(span.Standby.Cell)
+		home, standby, keeper := sh.site(span.Home.Cell), sh.site(span.Standby.Cell), sh.site(span.Keeper.Cell)
 		sh.sell(1, nil, false)
 		sh.routes.cut(sh.routes.bothWays(home, standby))
 		dropped := sh.sell(3, nil, false)
@@ -211,14 +210,11 @@ func TestStoryADurableShardWhoseKeeperWasOverruledSellsNoUnitTwice(t *testing.T)
 		sh.wait(3 * time.Second)
 		_, err := sh.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true})
 		sh.must(err == nil, "the failover failed: %v", err)
-		sh.routes.detained = nil
-		sh.mustStay(adminapi.ShardClosed, "")
 		sh.routes.heal()
 		home.each((*machine).start)
-		sh.wait(20 * time.Second)
-		sh.tracef(nil, "STATUS %+v", sh.askKeeper(shardkeeper.MethodStatus))
-		sh.mustOpenByItself()
-		sh.mustBe(inventory.Placed, dropped)
-		sh.mustHaveSold(4)
+		sh.mustStay(adminapi.ShardNeedsRepair, "counted again")
+		page, err := ask[fleet.SalvagePage](keeper, fleet.MethodSalvage, fleet.SalvageCursor{InLog: true, Table: span.Keeper.Table})
+		sh.must(err == nil && len(page.Writes) > 0, "the keeper listed %+v, %v, and had the order %v", page, err, dropped)
+		panic(stopped{}) // Only a repair opens the shard.
 	})
 }

@@ -253,7 +253,7 @@ func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 
 // note takes what an open range has said of itself.
 func (k *keeper) note(t *actor.Task, l *line, keep *eval.Keep, answer *eval.Kept) {
-	if !l.claim.made || answer.Last < l.claim.sent {
+	if whole := answer.Bounds.Last >= keep.Bounds.Last; whole && (!l.claim.made || answer.Last < l.claim.sent) {
 		l.claim = claim{made: true, sent: answer.Last}
 	}
 	if answer.Last > l.last {
