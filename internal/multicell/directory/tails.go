@@ -55,6 +55,19 @@ func checkLogs(s fleet.Span, sightings map[string]sighting) (worst logFault, cul
 	return worst, culprit
 }
 
+// homesOfUnverifiedLogs returns Overview.UnverifiedLogs.
+func homesOfUnverifiedLogs(m *fleet.Map, sightings map[string]sighting) (homes []string) {
+	for _, s := range m.Spans {
+		if s.Standby == nil || len(s.Keepers()) == 0 || slices.Contains(homes, s.Home.Cell) {
+			continue
+		}
+		if fault, _ := checkLogs(s, sightings); fault == logUnverified || fault == logDisjoint {
+			homes = append(homes, s.Home.Cell)
+		}
+	}
+	return homes
+}
+
 // logObstacle refuses a failover that might drop an acknowledged write which waited, unless its terms accept an unknown loss.
 func logObstacle(s fleet.Span, t terms, sightings map[string]sighting) *adminapi.Error {
 	fault, k := checkLogs(s, sightings)
