@@ -18,7 +18,7 @@ import (
 const (
 	logFormat = 1
 
-	// defaultLogSize is the size at which a log takes no more entries. One with a working standby stays nearly empty.
+	// defaultLogSize is the room for all the logs that one node leads. One with a working standby stays nearly empty.
 	defaultLogSize = 4 << 30
 
 	// batchSize ends a batch. With the answer that passes it, that makes at most maxBatchRows.

@@ -65,6 +65,16 @@ func (ks *keeperSet) review() {
 	}
 }
 
+// size returns the bytes of the logs whose keepers are running.
+func (ks *keeperSet) size() (sum uint64) {
+	for _, p := range ks.posts {
+		if k, running := p.Agent(); running {
+			sum += k.record.Value.size()
+		}
+	}
+	return sum
+}
+
 func (ks *keeperSet) leads(log keyspace.TableID) bool {
 	return ks.set.config.Leads(LogAddress(fleet.Copy{Table: log}).Position)
 }

@@ -42,7 +42,7 @@ type Config struct {
 }
 
 // Thresholds take the place of defaultWatchFrom, defaultPartitionRanges and defaultLogSize, so that a small simulation can
-// have watches, partitions and full keepers.
+// have watches and partitions, and a node's logs can go by its disk.
 type Thresholds struct{ WatchFrom, PartitionRanges, LogSize int }
 
 // A ReceiverSet runs the receivers and the keepers that belong on one node.
