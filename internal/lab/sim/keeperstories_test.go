@@ -480,6 +480,28 @@ func TestStoryAKeeperThatIsBehindLeavesRoomOnItsLink(t *testing.T) {
 	})
 }
 
+func TestStoryAKeeperCopiesNoPlainWritesUntilItMayBeNeeded(t *testing.T) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
+		sc.shoppers.running = false
+		sc.wait(4 * time.Second)
+		keeper, load, pulls := *sc.span().Keeper, sc.loadSteadily(sc.span(), 100, 100), 0
+		sc.wait(2 * time.Second) // The standby was at rest.
+		sc.routes.detained = func(p *rangeCall) bool {
+			if keep := controlIn(&p.cmd).Keep; keep != nil && keep.Log == keeper.Table {
+				pulls++
+			}
+			return false
+		}
+		sc.wait(4 * time.Second)
+		sc.must(pulls <= 10 && sc.rowsOfLog(keeper) == 1, "the keeper has pulled %d times, and has %d rows", pulls, sc.rowsOfLog(keeper))
+		sc.leaveTail(nothing)
+		load.stopped = true
+		sc.home.each((*machine).cutPower)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+	})
+}
+
 func TestStoryALagLimitGoesByTheKeeperToo(t *testing.T) {
 	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(2000))})

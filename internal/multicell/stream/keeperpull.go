@@ -55,7 +55,7 @@ type line struct {
 	actual     keyspace.Bounds
 	leadership time.Duration
 	uncompared bool
-	last       kv.Timestamp
+	last       kv.Timestamp // Unless it was eval.Kept.Spare.
 
 	told kv.Timestamp // The last eval.Keep.Copied that the range has answered.
 
@@ -256,13 +256,17 @@ func (k *keeper) note(t *actor.Task, l *line, keep *eval.Keep, answer *eval.Kept
 	if whole := answer.Bounds.Last >= keep.Bounds.Last; whole && (!l.claim.made || answer.Last < l.claim.sent) {
 		l.claim = claim{made: true, sent: answer.Last}
 	}
-	if answer.Last > l.last {
-		k.post.rouse(t)
-	}
-	l.last, l.nextSize, l.told = answer.Last, answer.NextSize, keep.Copied
+	l.nextSize, l.told = answer.NextSize, keep.Copied
 	if l.sampleTime == 0 {
 		l.sampleLast, l.sampleTime = answer.Last, answer.Time
 	}
+	if answer.Spare && l.section != nil && l.section.verified {
+		return
+	}
+	if answer.Last > l.last {
+		k.post.rouse(t)
+	}
+	l.last = answer.Last
 	if l.section != nil {
 		l.section.need = max(l.section.need, answer.Last)
 	}

@@ -44,7 +44,7 @@ type testLog struct {
 
 // pull confirms what the last one brought.
 func (l *testLog) pull(r copyRig) eval.Kept {
-	keep := eval.Keep{Bounds: wholeCopy, Epoch: 1, Log: l.id, Has: l.has, Limit: 1 << 20, Covers: wholeCopy, Copied: l.has.Closed, Leadership: l.last.Leadership}
+	keep := eval.Keep{Bounds: wholeCopy, Epoch: 1, Log: l.id, Has: l.has, Limit: 1 << 20, AtLeast: 1, Covers: wholeCopy, Copied: l.has.Closed, Leadership: l.last.Leadership}
 	answer, deflated := control[eval.Kept](r, eval.Control{Keep: &keep})
 	if l.last = answer; answer.Open {
 		l.has = answer.Has
