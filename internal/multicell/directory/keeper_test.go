@@ -19,6 +19,8 @@ type modelLogs struct {
 
 	logsSilent, logsUnverified, logsFull, logsHaveGaps bool
 
+	coversNoLog bool // Its standbys never catch up with an old keeper.
+
 	coldIn      fleet.Epoch // Its homes of this epoch wait for their keepers, and have since coldSince.
 	coldSince   time.Duration
 	lacksLogged bool
@@ -59,7 +61,7 @@ func (c *modelCell) reportLogs(s fleet.Span, account *fleet.SpanReport) {
 		account.WaitsFor, account.Behind, account.Waited = s.Keeper.Table, c.lacksLogged, c.w.now-c.coldSince
 	} else if s.OldKeeper != nil && s.Standby != nil {
 		since := c.dismissed[s.OldKeeper.Table]
-		account.OldKeeperCovered = since != 0 && c.w.cell(s.Standby.Cell).flowed[s.Standby.Stream] > since
+		account.OldKeeperCovered = !c.coversNoLog && since != 0 && c.w.cell(s.Standby.Cell).flowed[s.Standby.Stream] > since
 	}
 	if i := slices.IndexFunc(s.Tails(), func(k fleet.Keeper) bool { return !c.tailsRead[k.Table] }); i >= 0 {
 		account.AwaitsTail, account.Cuts, account.Enacted = s.Tails()[i].Table, nil, false
@@ -344,7 +346,7 @@ func TestAForgottenKeeperStillKeepsAFailoverFromBeingWhole(t *testing.T) {
 func TestACellThatTakesAForgottenKeepersNameBeginsANewLog(t *testing.T) {
 	k := newKeptSpan(t, 4)
 	old := *k.record().Keeper
-	k.standby.down, k.keeper.down = true, true
+	k.keeper.down, k.home.coversNoLog = true, true
 	k.run(5 * time.Second)
 	k.failOver(k.keeper, true)
 	if _, err := perform[adminapi.Forgotten](k.world, MethodForget, adminapi.ForgetRequest{Cell: k.keeper.name, All: true}); err != nil {

@@ -137,7 +137,8 @@ func (s *Span) coversOldKeeper() bool {
 
 // The flags of encoded Keepers.
 const (
-	withKeeper = 1 << iota
+	_ = 1 << iota // Ignored.
+	withKeeper
 	keeperAhead
 	withOldKeeper
 	oldKeeperAhead
