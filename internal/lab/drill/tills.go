@@ -131,7 +131,7 @@ func (t *tills) sell(ctx context.Context, inv *client.Inventory, s sale, lines [
 		}
 		held := time.Now()
 		_, err = customer.Place(ctx, s.cart, lines, nil, []client.Op{
-			client.Put("payment/"+s.cart, nil, client.IfAbsent(), day), client.Add("orders", 1, client.Max(tillStock), day),
+			client.Put("payment/"+s.cart, []byte("paid"), client.IfAbsent(), day), client.Add("orders", 1, client.Max(tillStock), day),
 		})
 		s.placing = time.Since(held)
 		return err
