@@ -150,7 +150,9 @@ func (k *keeper) serveEnd(t *actor.Task, req logRequest) (EndedLog, error) {
 
 // WakeKeeper tells a keeper that its home has been written to, or is cold and waits for it.
 func WakeKeeper(t *actor.Task, k fleet.Keeper) {
-	actor.Call[struct{}](t, LogAddress(k.Copy), methodLogWake, logRequest{Log: k.Table}, restInterval)
+	if !k.IsLost() {
+		actor.Call[struct{}](t, LogAddress(k.Copy), methodLogWake, logRequest{Log: k.Table}, restInterval)
+	}
 }
 
 func (ks *keeperSet) wake(t *actor.Task, req logRequest) (struct{}, error) {
