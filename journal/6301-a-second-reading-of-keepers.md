@@ -48,7 +48,6 @@ its standby is 500 ms behind or missing, or its table has a lag limit. A spare k
 | The last failover overruled any silent keeper. | Only if a second cell is destroyed. |
 | `TestPerCellSeeds` checked no home if no cell was active, since seed 72. That is right, but left such runs unchecked. | It then fails a cell back, and checks again. |
 
-RESULTS
 ## What remains
 
 - Jobs have no keepers.
