@@ -23,8 +23,14 @@ func keyrings() *rapid.Generator[Keyring] {
 	secrets := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Secret {
 		return Secret{Name: name.Draw(t, "secret"), Changed: moment.Draw(t, "changed"), Sealed: rapid.SampledFrom([][]byte{nil, {1}, {2}}).Draw(t, "sealed")}
 	}))
+	pools := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Pool {
+		return Pool{name.Draw(t, "pool"), moment.Draw(t, "changed"), rapid.Bool().Draw(t, "open")}
+	}))
 	return rapid.Custom(func(t *rapid.T) Keyring {
-		return Keyring{}.Merge(Keyring{tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers"), secrets.Draw(t, "secrets")})
+		return Keyring{}.Merge(Keyring{
+			tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers"), secrets.Draw(t, "secrets"),
+			pools.Draw(t, "pools"),
+		})
 	})
 }
 

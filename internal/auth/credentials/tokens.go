@@ -46,6 +46,8 @@ func (w *Manager) Handle(mux *http.ServeMux) {
 		adminapi.MethodPutSecret.Serve(w.putSecret),
 		adminapi.MethodDeleteSecret.Serve(w.deleteSecret),
 		adminapi.MethodSecrets.Serve(w.listSecrets),
+		adminapi.MethodSetPool.Serve(w.setPool),
+		adminapi.MethodPools.Serve(w.listPools),
 		methodSecretsKey.Serve(w.giveSecretsKey),
 		MethodCertify.Serve(w.certify),
 		MethodTell.ServeUpTo(gossip.MaxMessageSize, w.hear),

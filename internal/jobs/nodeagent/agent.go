@@ -129,9 +129,9 @@ func (tn *Agent) obey(order job.Order, askedAt time.Duration) {
 	}
 	if order.Spec != nil {
 		holder := fence.Holder{Cell: cmp.Or(order.Cell, tn.config.Cell), Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
-		holder.Granted = order.Granted
+		holder.Granted, holder.Batch = order.Granted, holder.Batch || order.Class != ""
 		claims := fence.Claims{Holder: holder, Delegation: order.Spec.Delegation}
-		l.Spec = *order.Spec
+		l.Spec, l.Class = *order.Spec, order.Class
 		l.Boot = order.Boot
 		l.Token = func() string { return tn.config.Token(claims, order.Revocations) }
 	}

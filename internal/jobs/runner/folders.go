@@ -46,6 +46,7 @@ type record struct {
 	Grace  time.Duration  `json:"grace_ns"`
 	Memory job.Bytes      `json:"memory"`
 	CPU    job.CPU        `json:"cpu,omitempty"`
+	Class  job.Class      `json:"class,omitempty"`
 
 	// SetAside is the memory that the scheduler counted the task for, while Memory is its limit.
 	SetAside job.Bytes `json:"set_aside,omitempty"`

@@ -31,7 +31,7 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	}
 	r.record = record{runID: r.id, Grace: order.Grace, Memory: cmp.Or(order.Spec.Memory, r.site.Capacity.Memory), Ports: map[string]int{}}
 	r.record.Origin, r.record.Addr = r.site.origin, r.site.Addr
-	r.record.CPU = order.Spec.CPU
+	r.record.CPU, r.record.Class = order.Spec.CPU, order.Class
 	r.record.SetAside = order.Spec.Needs().Memory
 	r.record.Tables = order.Spec.Delegation.Tables
 	if check, ok := order.Spec.Check(); ok {
@@ -168,11 +168,15 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 }
 
 func (r *run) group() cgroup.Group {
-	return r.site.cgroups.Child(supervisor.GroupName(r.site.folders.path(r.id)))
+	parent := r.site.cgroups
+	if r.record.Class == job.BesideStore {
+		parent = r.site.confinement.cgroups
+	}
+	return parent.Child(supervisor.GroupName(r.site.folders.path(r.id)))
 }
 
 func (r *run) limits() cgroup.Limits {
-	return cgroup.Limits{MilliCores: int64(r.record.CPU), Bytes: int64(r.record.Memory)}
+	return cgroup.Limits{MilliCores: int64(r.record.CPU), Bytes: int64(r.record.Memory), IO: r.ioLimits(), Idle: r.record.Class != ""}
 }
 
 // restoreLimits is for an adopted run. A service manager may turn a unit's controllers off before it starts the node again.

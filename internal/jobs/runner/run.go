@@ -47,6 +47,8 @@ type run struct {
 	// files have been deleted.
 	fetched atomic.Int64
 
+	writes writeMeter // Only Runner.confinementEvictions uses it.
+
 	mu       sync.Mutex
 	terms    supervisor.Terms // Until is zero while only an adopted supervisor knows it.
 	grace    time.Duration    // The latest that the scheduler has given.

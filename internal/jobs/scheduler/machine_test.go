@@ -34,7 +34,7 @@ type run struct {
 	job.Report
 	machine *machine
 	holder  fence.Holder
-	pool    string
+	pool    string // Empty if it is preemptible.
 	until   time.Duration
 	needs   time.Duration // To exit after notice.
 	noticed bool
@@ -129,7 +129,9 @@ func (m *machine) runOf(l job.Lease) *run {
 		holder, _ = fence.Verify(l.Token(), "")
 	}
 	r := &run{Report: job.Report{Task: l.Task, Epoch: l.Epoch, State: job.Preparing}, machine: m, holder: holder.Holder, until: l.Until, pool: cell.PoolCheckout}
-	if m.running = append(m.running, r); holder.Batch {
+	if m.running = append(m.running, r); l.Class != "" {
+		r.pool = ""
+	} else if holder.Batch {
 		r.pool = cell.PoolBatch
 	}
 	switch {
@@ -179,7 +181,7 @@ func (r *run) checkAlone() {
 		m.failf("%v starts while its last lease may write for %v", r.Task, m.fenced[r.Task]-m.now)
 	}
 	for _, other := range m.running {
-		if other.State == job.Running && other.pool != r.pool {
+		if other.State == job.Running && other.pool != r.pool && other.pool != "" && r.pool != "" {
 			m.failf("%s runs %v and %v, of two pools", m.name, r.Task, other.Task)
 		}
 	}

@@ -137,6 +137,8 @@ func (s *story) step(verb string, args []string) {
 		s.pass(3 * time.Second)
 	case verb == "pass":
 		s.pass(duration(args[0]))
+	case verb == "open", verb == "close":
+		s.setPool(args[0], verb == "open")
 	case verb == "turn-clocks":
 		s.wall = s.wall.Add(duration(args[0]))
 	default:

@@ -35,6 +35,10 @@ type owners struct {
 	loanOutcomeUnknown bool
 
 	keptLoans map[string]bool // Those for an hour that nobody has asked to return.
+
+	elastic bool // See elastic.go.
+	filler  *order
+	policy  job.Policy
 }
 
 type order struct {
@@ -79,6 +83,9 @@ func (o *owners) start() {
 	o.often(time.Second, func() { o.meddle(pick(o.dice, o.orders...)) })
 	o.often(8*time.Second, o.borrow)
 	o.often(2*time.Second, o.checkLoans)
+	if o.elastic {
+		o.startFilling()
+	}
 }
 
 func (o *owners) often(mean time.Duration, event func()) {
@@ -105,6 +112,7 @@ func (o *owners) service(pool string, count int) *jobcheck.Order {
 func (o *owners) batch(name string) *jobcheck.Order {
 	spec := o.spec(name, pick(o.dice, cell.PoolBatch, cell.PoolCheckout), pick(o.dice, 1, 1, 2, 7))
 	spec.Priority, spec.Retries = pick(o.dice, 50, 50, 90), o.IntN(3)
+	spec.Preemptible = o.elastic && o.chance(0.5)
 	return o.floor.NewOrder(spec, jobcheck.Work{Lasts: o.around(200*ms, 12*time.Second), Flaky: o.chance(0.2), Writes: o.chance(0.5)})
 }
 

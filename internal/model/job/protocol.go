@@ -55,6 +55,7 @@ type Order struct {
 	Spec    *Template `json:"spec,omitempty"`
 	Boot    cell.Boot `json:"boot,omitempty"`
 	Pool    string    `json:"pool,omitempty"`
+	Class   Class     `json:"class,omitempty"`
 	Granted GrantTime `json:"granted,omitempty"`
 	Cell    string    `json:"cell,omitempty"` // That granted it, unless that is the node's own.
 

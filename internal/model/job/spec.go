@@ -43,6 +43,9 @@ type Spec struct {
 	Region   string       `json:"region,omitempty"`
 	Spread   List[Spread] `json:"spread,omitempty"`
 
+	// Preemptible tasks run in any pool that is open to them, Pool first, and give way to checkout and to any higher priority.
+	Preemptible bool `json:"preemptible,omitempty"`
+
 	// Retries is how often each task of a batch job may fail and be run again.
 	// Losing its node is not a failure.
 	Retries int `json:"retries"`
@@ -119,6 +122,9 @@ func Defaults() Spec {
 		Update: Update{Parallel: 1, Settle: Duration(2 * time.Second)}, Grace: Duration(10 * time.Second),
 	}
 }
+
+// ForCheckout reports whether the job goes before all batch and preemptible work.
+func (s *Spec) ForCheckout() bool { return s.Pool == cell.PoolCheckout && !s.Preemptible }
 
 // Needs returns what to set aside for one task. One that states nothing counts
 // as small, and may use what its neighbors leave.

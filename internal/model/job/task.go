@@ -78,6 +78,14 @@ func isReserved(name string) bool {
 	return strings.HasPrefix(name, envPort) || slices.Contains([]string{EnvJob, EnvTask, EnvLeaseEpoch, EnvNode, EnvHost, EnvAddr, EnvToken}, name)
 }
 
+// A Class says how a node keeps a task from the work that it must give way to. Other tasks have none.
+type Class string
+
+const (
+	Preemptible Class = "preemptible"  // It gets only the CPU that nothing else wants.
+	BesideStore Class = "beside_store" // Its I/O and its disk space are limited too.
+)
+
 // An Assignment tells a node to run a task under one lease.
 type Assignment struct {
 	Task  TaskID     `json:"task"`
@@ -88,9 +96,10 @@ type Assignment struct {
 	// because its disk, which may be old or empty, cannot prove that it never ran.
 	Boot cell.Boot `json:"boot"`
 
-	// These two matter only until the task has started. Token makes EnvToken, on any goroutine. The runner calls it
+	// These three matter only until the task has started. Token makes EnvToken, on any goroutine. The runner calls it
 	// once the task's files are in place, so that the token outlives every revocation from before the start.
 	Spec  Template      `json:"spec"`
+	Class Class         `json:"class,omitempty"`
 	Token func() string `json:"-"`
 
 	// Stop gives notice: SIGTERM, and SIGKILL once Grace has passed. The lease must
@@ -152,6 +161,9 @@ type Fitness struct {
 
 	// NoImages says why it cannot run images. It is empty if it can.
 	NoImages string `json:"no_images,omitempty"`
+
+	// Confines says that it can run tasks of the class BesideStore.
+	Confines bool `json:"confines,omitempty"`
 
 	// Exposure says what its tasks can reach that they should not. It is empty if the node keeps them apart.
 	Exposure string `json:"exposure,omitempty"`

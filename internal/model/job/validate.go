@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
-
-	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
 // The limits on a Spec.
@@ -92,7 +90,7 @@ func (s Spec) Validate() error {
 		require(s.Count > 0 || s.Kind == Service, "count", "a batch job has at least 1 task"),
 		s.Template.validate(),
 		between("priority", s.Priority, 0, 100),
-		require(s.Pool == cell.PoolBatch || s.Pool == cell.PoolCheckout, "pool", "it is %s or %s, not %q", cell.PoolBatch, cell.PoolCheckout, s.Pool),
+		CheckPool(s.Pool),
 		require(known, "spread", "it lists %s, %s or both, not %q", OverDomains, OverCells, s.Spread),
 		between("retries", s.Retries, 0, 1000),
 		between("update.parallel", s.Update.Parallel, 1, MaxCount),

@@ -26,6 +26,7 @@ const (
 	CodeNeverFits   = "never_fits"   // No node of the fleet is large enough.
 	CodeNoScheduler = "no_scheduler" // The job's home does not answer. It may pass.
 	CodeUnprotected = "unprotected"  // The job's span waits for a standby. It may pass.
+	CodePoolClosed  = "pool_closed"  // No pool that a preemptible job may use is open to it.
 )
 
 // A JobState is that of a job, or of one task.
@@ -92,6 +93,8 @@ type JobSummary struct {
 	Submitted time.Time  `json:"submitted"`
 	Ended     time.Time  `json:"ended,omitzero"`
 
+	Preemptible bool `json:"preemptible,omitempty"`
+
 	// No lease of this job is below FirstEpoch, and every lease of an earlier job
 	// of the same name is.
 	FirstEpoch job.LeaseEpoch `json:"first_epoch"`
@@ -106,6 +109,8 @@ type TaskCounts struct {
 	Failed    int `json:"failed"`
 	Stopped   int `json:"stopped"`
 	Unknown   int `json:"unknown"`
+
+	Preemptions int `json:"preemptions,omitempty"` // How often those that are not unknown have given way.
 }
 
 // Add counts some more tasks.
@@ -117,6 +122,7 @@ func (c *TaskCounts) Add(more TaskCounts) {
 	c.Failed += more.Failed
 	c.Stopped += more.Stopped
 	c.Unknown += more.Unknown
+	c.Preemptions += more.Preemptions
 }
 
 // JobStatus describes a job, and a page of its tasks.
@@ -191,6 +197,8 @@ type TaskStatus struct {
 	Failures int    `json:"failures"` // Runs that cost a retry.
 	ExitCode *int   `json:"exit_code,omitempty"`
 	Version  string `json:"version,omitempty"`
+
+	Preemptions int `json:"preemptions,omitempty"` // Runs that gave way to more urgent work.
 
 	PID        int               `json:"pid,omitempty"`
 	Healthy    bool              `json:"healthy,omitempty"`

@@ -109,6 +109,7 @@ type Jobs struct {
 	Cell   scheduler.Cell
 
 	Revocations func(job string) int // See scheduler.Config.
+	Policy      func() job.Policy    // Likewise.
 
 	// These have an event run on the goroutine of the node's Schedulers or of its Host, in order, and then a Run. They do not wait.
 	PostToSchedulers func(event func(*Schedulers))

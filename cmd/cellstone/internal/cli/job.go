@@ -94,6 +94,7 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.Var(&spec.CPU, "cpu", "set this aside for each task, and hold it to that")
 	flags.Var(&spec.Memory, "memory", "set this aside for each task, and hold it to that")
 	flags.IntVar(&spec.Priority, "priority", spec.Priority, "from 0 to 100; the higher starts first")
+	flags.BoolVar(&spec.Preemptible, "preemptible", false, "use idle room in any pool that is open, and give way to checkout and to higher priorities")
 	flags.IntVar(&spec.Retries, "retries", spec.Retries, "how often each task may fail and be run again")
 	flags.StringVar(&spec.Region, "region", "", "run only in this region")
 	flags.Func("env", "set one variable, as `NAME=value`; repeat the flag for more", func(text string) error {

@@ -77,13 +77,23 @@ func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 }
 
 func jobHeadline(s adminapi.JobStatus) string {
-	line := fmt.Sprintf("Job %s (%s, pool %s): %s. %s.", s.Name, s.Kind, s.Pool, s.State, describeCounts(s.JobSummary))
+	line := fmt.Sprintf("Job %s (%s, pool %s): %s. %s.", s.Name, s.Kind, describePool(s.JobSummary), s.State, describeCounts(s.JobSummary))
+	if s.Counts.Preemptions > 0 {
+		line += fmt.Sprintf(" Its tasks have given way %s.", count(s.Counts.Preemptions, "time"))
+	}
 	for _, reason := range []string{s.RolledBack, s.Reason} {
 		if reason != "" {
 			line += "\n" + sentence(reason)
 		}
 	}
 	return line
+}
+
+func describePool(s adminapi.JobSummary) string {
+	if s.Preemptible {
+		return s.Pool + " (preemptible)"
+	}
+	return s.Pool
 }
 
 func describeCounts(s adminapi.JobSummary) string {
@@ -127,7 +137,7 @@ func (a *app) listJobsCommand() *cobra.Command {
 		a.warnOfSilence(all.Silent)
 		return a.print(all, func(w io.Writer) {
 			columns(w, "JOB KIND POOL STATE HOME TASKS", all.Jobs, func(s adminapi.JobSummary) []any {
-				return []any{s.Name, s.Kind, s.Pool, s.State, cmp.Or(s.Home, "unknown"), describeCounts(s)}
+				return []any{s.Name, s.Kind, describePool(s), s.State, cmp.Or(s.Home, "unknown"), describeCounts(s)}
 			})
 		})
 	}

@@ -86,7 +86,7 @@ func (t *task) returning() bool { return t.Owed && t.State.ended() && !t.part.is
 func (p *part) account() Account {
 	a := Account{IsHead: p.isHead(), Shards: []ShardID{p.shard.ID}, EndCounts: p.EndCounts}
 	a.Summary = adminapi.JobSummary{
-		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.Spec.Count,
+		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Preemptible: p.Spec.Preemptible, Count: p.Spec.Count,
 		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial,
 	}
 	if p.isHead() {
@@ -119,6 +119,7 @@ func (t *task) counts() adminapi.TaskCounts {
 	return adminapi.TaskCounts{
 		Queued: oneIf(state == adminapi.Queued), Running: oneIf(state == adminapi.Running), Healthy: oneIf(t.lease != nil && t.lease.healthy()),
 		Succeeded: oneIf(state == adminapi.Succeeded), Failed: oneIf(state == adminapi.Failed), Stopped: oneIf(state == adminapi.Stopped),
+		Preemptions: t.Preemptions,
 	}
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ type rig struct {
 	shard *Shard
 	calls []job.CheckIn
 	jobs  int
+
+	yielding bool // The jobs of submit are preemptible.
 }
 
 func newRig(nodes int, capacity job.Resources) *rig {
@@ -41,6 +44,7 @@ func (r *rig) submit(tasks, perJob int) {
 		if spec.CPU, spec.Memory = job.CPU(1+n%8)*job.Core/4, job.Bytes(1+n/8%4)<<30; n%2 == 0 {
 			spec.Spread = job.List[job.Spread]{job.OverDomains}
 		}
+		spec.Preemptible = r.yielding
 		r.shard.Submit(adminapi.SubmitRequest{Spec: spec})
 		r.jobs++
 	}
@@ -136,5 +140,31 @@ func BenchmarkIdleSecond(b *testing.B) {
 			r.At(r.now+time.Second/10, r.wall).Tick()
 			r.placeAll(r.calls[i*150:][:150])
 		}
+	}
+}
+
+// BenchmarkPreempt is the decision to give checkout all the cores of 340 nodes, in a cell of 1,500 that is full of
+// preemptible tasks and has 100,000 more queued. It ends when every notice has been given.
+func BenchmarkPreempt(b *testing.B) {
+	for _, cores := range []int{1, 4, 32} {
+		b.Run(fmt.Sprintf("tasks-of-%d-cores", cores), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				r := newRig(1500, largeNode)
+				r.makeStores(1500, true)
+				r.SetPolicy(bothPoolsOpen)
+				r.yielding = true
+				r.submit(145_000, 100)
+				r.pass(SilentAfter)
+				r.run("shop", 340*32/cores, cores, 50, "checkout", "service")
+				b.StartTimer()
+				for r.Stirred() {
+					r.Place()
+				}
+				if waiting := slices.IndexFunc(r.shard.parts["shop"].tasks, (*task).ready); waiting >= 0 {
+					b.Fatalf("task %d has no node", waiting)
+				}
+			}
+		})
 	}
 }

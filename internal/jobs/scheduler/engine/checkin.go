@@ -33,15 +33,15 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	rejected := b.rejection(n, n.pool)
 	b.stirred = b.stirred || rejected != before || n.fitness != was
 	for _, l := range slices.Clone(n.leases) {
-		switch free := n.free(); {
+		switch {
 		case l.forgotten():
 			b.abandon(l)
 			l.report = job.Report{State: job.Preparing, Reason: l.whyForgotten()}
 		case !l.offered:
 			b.renew(l)
-		case rejected != accepted || free.CPU < 0 || free.Memory < 0:
+		case rejected != accepted || n.overbooked():
 			l.task.reconcile()
-		default:
+		case n.hasRoomFor(l): // Otherwise it waits for preemptible tasks to stop.
 			b.grant(l)
 			v.granted = append(v.granted, l.task)
 		}
@@ -151,7 +151,7 @@ func (l *lease) order(left time.Duration) job.Order {
 	}
 	if t := l.task; !l.listed {
 		order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
-		order.Granted = t.Granted
+		order.Granted, order.Class = t.Granted, l.class()
 	}
 	return order
 }

@@ -20,38 +20,99 @@ func (b *Board) Stirred() bool { return b.stirred }
 
 // Place offers queued tasks to nodes, and returns how many.
 func (b *Board) Place() (offers int) {
-	if b.stirred = false; len(b.queue.lines) == 0 {
+	if b.stirred, b.revisitAt, b.holds = false, forever, nil; len(b.queue.lines) == 0 {
 		return 0
 	}
 	lines := b.queue.inOrder()
-	room := b.spareRoom(leastOf(lines))
-	var unmet []Demand
+	p := b.newPass(leastOf(lines))
 	for len(lines) > 0 {
-		l := lines[0]
-		open := room.openTo(l.Demand)
-		stuck := !l.resting && (!b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds))
-		if !stuck && !l.resting && (!l.adopted || b.adoptions >= 1) {
-			if offers == maxOffers {
-				b.stirred = true
-				return offers
-			}
-			if c := best(open, l.tasks[0].part, l.Demand); c != nil {
-				b.offer(l.tasks[0], c.node)
-				c.take(l.Needs, 1)
-				offers++
-				lines = reorderFirst(lines)
-				continue
-			}
-			stuck = true
-			unmet = append(unmet[max(0, len(unmet)+1-maxUnmet):], l.Demand)
+		if offers == maxOffers {
+			b.stirred = true
+			return offers
 		}
-		if !stuck && b.inRegion(l.Demand) { // Its tasks wait for a timer.
-			keep(open, l.Demand, len(l.tasks))
+		if p.serve(lines[0]) {
+			offers++
+			lines = reorderFirst(lines)
+		} else {
+			lines = lines[1:]
 		}
-		b.jams += oneIf(stuck && !l.stuck)
-		l.stuck, lines = stuck, lines[1:]
 	}
 	return offers
+}
+
+// A pass goes once through the queue, in order.
+type pass struct {
+	board       *Board
+	room        *spareRoom
+	planner     planner
+	unmet       []lineKey // The last few that found no free room.
+	holdsSought int
+}
+
+func (b *Board) newPass(least job.Resources) *pass {
+	room := b.spareRoom(least)
+	return &pass{board: b, room: room, planner: planner{board: b, room: room, least: b.leastYielding(), plans: map[search][]plan{}}}
+}
+
+// serve offers a node to a line's first task, and reports whether it could. If not, the line's turn is over.
+func (p *pass) serve(l *line) (offered bool) {
+	b, stuck := p.board, false
+	switch {
+	case !b.inRegion(l.Demand):
+		stuck = !l.resting
+	case l.resting, l.adopted && b.adoptions < 1 && !p.isUnmet(l): // Its tasks wait for a timer.
+		keep(p.room.openTo(l.Demand, l.rerun), l.Demand, len(l.tasks))
+	case l.adopted && b.adoptions < 1:
+		stuck = true
+	case p.place(l):
+		return true
+	default:
+		stuck = true
+		p.holdOpen(l)
+	}
+	b.jams += oneIf(stuck && !l.stuck)
+	l.stuck = stuck
+	return false
+}
+
+// place takes free room if there is any, and otherwise that of preemptible tasks.
+func (p *pass) place(l *line) bool {
+	b, t := p.board, l.tasks[0]
+	if c := p.freeRoomFor(l); c != nil {
+		c.take(l.Needs, 1)
+		b.offer(t, c.node)
+		return true
+	}
+	if !l.short {
+		l.short, l.shortSince = true, b.now
+	}
+	plan := p.planner.choose(l)
+	if plan == nil {
+		return false
+	}
+	b.makeRoom(plan, t)
+	b.offer(t, plan.node)
+	p.room.measure(plan.node)
+	return true
+}
+
+func (p *pass) freeRoomFor(l *line) *candidate {
+	if p.isUnmet(l) {
+		return nil
+	}
+	for _, pool := range l.pools() {
+		if c := best(p.room.openTo(l.in(pool), l.rerun), l.tasks[0].part, l.Demand); c != nil {
+			return c
+		}
+	}
+	p.unmet = appendRecent(p.unmet, l.lineKey)
+	return nil
+}
+
+func (p *pass) isUnmet(l *line) bool { return slices.ContainsFunc(p.unmet, l.needsMoreThan) }
+
+func appendRecent[T any](recent []T, item T) []T {
+	return append(recent[max(0, len(recent)+1-maxUnmet):], item)
 }
 
 func (b *Board) offer(t *task, n *node) {
@@ -67,12 +128,10 @@ func (b *Board) couldServe(d Demand) bool {
 	return b.inRegion(d) && d.Needs.CPU > 0 && d.Needs.Memory > 0
 }
 
+// exceeds reports whether any node that can take d could take the other.
 func (d Demand) exceeds(other Demand) bool {
-	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Untrusted || !other.Untrusted) && (d.Image || !other.Image)
-}
-
-func covers(have, needs job.Resources) bool {
-	return have.CPU >= needs.CPU && have.Memory >= needs.Memory
+	return covers(d.Needs, other.Needs) && d.Pool == other.Pool && d.Preemptible == other.Preemptible && d.AnyPool == other.AnyPool &&
+		(d.Untrusted || !other.Untrusted) && (d.Image || !other.Image)
 }
 
 // A rejection is the first reason that a node cannot take a task.
@@ -88,6 +147,8 @@ const (
 	clearing
 	trustedOnly
 	noImages
+	closed
+	unconfined
 	tooSmall
 	shortOfCPU
 	shortOfMemory
@@ -98,6 +159,8 @@ var rejections = [...]string{
 	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
 	trustedOnly: "unable to hide their keys and so only for the jobs of admins",
 	noImages:    "unable to run images",
+	closed:      "closed to preemptible work",
+	unconfined:  "storage nodes that cannot limit a task's CPU, memory and I/O",
 }
 
 // rejection filters a node by all but its room.
@@ -126,11 +189,20 @@ func (n *node) refusal(d Demand) rejection {
 		return trustedOnly
 	case d.Image && n.fitness.NoImages != "":
 		return noImages
+	case d.Preemptible && n.closed:
+		return closed
+	case d.Preemptible && n.holdsReplicas() && !n.fitness.Confines:
+		return unconfined
 	}
 	return accepted
 }
 
 func (n *node) admits(d Demand) bool { return n.refusal(d) == accepted }
+
+// takes reports whether one of the cell's own nodes would start a task now, if it had the room.
+func (b *Board) takes(n *node, d Demand) bool {
+	return !n.remote() && b.rejection(n, d.poolOn(n)) == accepted && n.admits(d)
+}
 
 func (n *node) shortage(d Demand) rejection {
 	switch free, needs := n.free(), d.Needs; {
@@ -151,6 +223,7 @@ func (n *node) shortage(d Demand) rejection {
 func (b *Board) candidates(least job.Resources) map[string][]candidate {
 	pools := map[string][]candidate{}
 	for _, n := range b.nodes {
+		n.kept, n.heldOpen = job.Resources{}, false
 		if !n.remote() && covers(n.free(), least) && b.rejection(n, n.pool) == accepted {
 			pools[n.pool] = append(pools[n.pool], newCandidate(n))
 		}
@@ -176,7 +249,7 @@ func (b *Board) explain(l *line) string {
 	var why []string
 	example := ""
 	for _, n := range b.nodes {
-		r := b.rejection(n, d.Pool)
+		r := b.rejection(n, d.poolOn(n))
 		if r == accepted {
 			r = n.shortage(d)
 		}
@@ -197,5 +270,9 @@ func (b *Board) explain(l *line) string {
 			why = append(why, fmt.Sprintf("%d %s", count, rejections[r]))
 		}
 	}
-	return fmt.Sprintf("no room for %v CPU and %v in pool %s; the nodes of %s: %s%s", d.Needs.CPU, d.Needs.Memory, d.Pool, b.cell, strings.Join(why, ", "), example)
+	where := "pool " + d.Pool
+	if d.AnyPool {
+		where = "any pool that is open"
+	}
+	return fmt.Sprintf("no room for %v CPU and %v in %s; the nodes of %s: %s%s", d.Needs.CPU, d.Needs.Memory, where, b.cell, strings.Join(why, ", "), example)
 }

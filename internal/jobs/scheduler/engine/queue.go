@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -20,7 +21,18 @@ type Demand struct {
 	Priority  int  `json:"priority,omitempty"`
 	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
 	Image     bool `json:"image,omitempty"`     // The node must be able to run images.
+
+	Preemptible bool `json:"preemptible,omitempty"`
+	AnyPool     bool `json:"any_pool,omitempty"` // It is preemptible, and may use other pools than Pool.
 }
+
+// checkoutUrgency is above every priority.
+const checkoutUrgency = 1000
+
+func (d Demand) forCheckout() bool { return d.Pool == cell.PoolCheckout && !d.Preemptible }
+
+// urgency puts checkout before all other work, and then goes by priority.
+func (d Demand) urgency() int { return d.Priority + checkoutUrgency*oneIf(d.forCheckout()) }
 
 // DemandOf returns the demand of a job's tasks.
 func DemandOf(spec job.Spec) Demand {
@@ -34,12 +46,14 @@ func (t *task) demand() Demand {
 
 // demandOf is for one version of a job.
 func demandOf(spec *job.Spec, t *job.Template, needs job.Resources) Demand {
-	return Demand{Pool: spec.Pool, Region: spec.Region, Needs: needs, Priority: spec.Priority, Untrusted: t.Delegation.Untrusted, Image: t.Image != ""}
+	return Demand{
+		Pool: spec.Pool, Region: spec.Region, Needs: needs, Priority: spec.Priority, Untrusted: t.Delegation.Untrusted, Image: t.Image != "",
+		Preemptible: spec.Preemptible, AnyPool: spec.Preemptible,
+	}
 }
 
 // A queue is the tasks that wait for room or for a timer, in lines of those that ask the same.
-// When there is no room for the first of a line, the rest need not be looked at,
-// and no other line waits for it.
+// When there is no room for the first of a line, the rest need not be looked at.
 type queue struct {
 	lines map[lineKey]*line
 }
@@ -54,6 +68,11 @@ type lineKey struct {
 // keepsRoom reports whether a line's tasks may have to wait although there is room for them.
 func (k lineKey) keepsRoom() bool { return k.resting || k.adopted }
 
+// needsMoreThan reports whether a line can find no room where another, whose turn came before, has found none.
+func (k *lineKey) needsMoreThan(other lineKey) bool {
+	return k.exceeds(other.Demand) && (other.rerun || !k.rerun)
+}
+
 // ready reports whether a task waits only for room.
 func (t *task) ready() bool { return t.line != nil && !t.line.resting }
 
@@ -62,6 +81,9 @@ type line struct {
 	lineKey
 	tasks []*task
 	stuck bool // The cell had no room for it, when it was last tried.
+
+	short      bool // It has found no free room, at some time.
+	shortSince time.Duration
 }
 
 func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
@@ -91,9 +113,8 @@ func (b *Board) dequeue(t *task) {
 // inOrder returns the lines in the order of their first tasks.
 func (q queue) inOrder() []*line { return slices.SortedFunc(maps.Values(q.lines), compareLines) }
 
-// compareLines puts checkout before batch, and then goes by priority.
 func compareLines(a, b *line) int {
-	if order := cmp.Or(oneIf(b.Pool == cell.PoolCheckout)-oneIf(a.Pool == cell.PoolCheckout), b.Priority-a.Priority); order != 0 {
+	if order := b.urgency() - a.urgency(); order != 0 {
 		return order
 	}
 	return compareTurns(a.tasks[0], b.tasks[0])

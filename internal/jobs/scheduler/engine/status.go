@@ -32,7 +32,7 @@ func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
 	node, _ := t.lastNode()
 	s := adminapi.TaskStatus{
 		Index: t.index, State: t.publicState(), Cell: t.Cell, Node: node, LeaseEpoch: t.Epoch, Reason: t.Reason,
-		Runs: t.Runs, Failures: t.Failures, ExitCode: t.ExitCode, Version: t.Version,
+		Runs: t.Runs, Failures: t.Failures, Preemptions: t.Preemptions, ExitCode: t.ExitCode, Version: t.Version,
 	}
 	if t.FailedStarts > 0 && (t.lease == nil || !t.lease.hasSettled) {
 		s.FailedStarts, s.LastFailure = t.FailedStarts, t.Reason
@@ -84,6 +84,8 @@ func (t *task) waitsFor() string {
 		return "it is still stopping in " + t.Cell
 	case !t.here():
 		return "it is on its way to another cell"
+	case t.lease != nil && !t.lease.node.hasRoomFor(t.lease):
+		return "it waits for preemptible tasks to leave " + t.lease.node.name
 	case t.lease != nil:
 		return "it is offered to " + t.lease.node.name
 	case !t.ready():

@@ -30,6 +30,10 @@ type Task struct {
 	// Stopping says that the shard's last home may still be renewing the last lease. See release.go.
 	Stopping bool `json:"stopping,omitempty"`
 
+	// Yielding says that the present lease has had notice to give way. Preemptions counts the runs that have ended so.
+	Yielding    bool `json:"yielding,omitempty"`
+	Preemptions int  `json:"preemptions,omitempty"`
+
 	// These are of the last lease.
 	Epoch   job.LeaseEpoch `json:"epoch,omitempty"`
 	Granted job.GrantTime  `json:"granted,omitempty"`
@@ -205,6 +209,7 @@ func (t *task) finish(r job.Report) {
 	b.release(l)
 	next.State, next.Reason, next.ExitCode = queued, r.Reason[:min(len(r.Reason), maxReason)], nil
 	next.Lost = r.Outcome == job.Lost
+	next.Yielding, next.Preemptions = false, t.Preemptions+oneIf(t.Yielding && (next.Lost || r.Outcome == job.Stopped))
 	if r.ExitCode >= 0 {
 		next.ExitCode = &r.ExitCode
 	}

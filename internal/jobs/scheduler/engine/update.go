@@ -24,6 +24,10 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change its pool or its region").
 			Advise("Run it under another name, and then stop %s.", spec.Name)
 	}
+	if spec.Preemptible != j.Spec.Preemptible {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change whether it is preemptible").
+			Advise("Run it under another name, and then stop %s.", spec.Name)
+	}
 	if j.keepsCount(spec) {
 		spec.Count = j.Spec.Count
 	} else {

@@ -37,7 +37,9 @@ func (r *run) renew(l job.Lease) {
 	}
 	if stopBy := m.Now() + l.Grace; l.Stop && r.State != job.Exited && (r.stopBy == 0 || stopBy < r.stopBy) {
 		m.floor.world.Note(noticed)
-		r.stopBy, r.Healthy = stopBy, false
+		if r.stopBy, r.Healthy = stopBy, false; r.instance != nil {
+			r.instance.Noticed = true
+		}
 		m.after(m.floor.upTo(l.Grace), func() { r.end(job.Stopped, "it was given notice") })
 	}
 }

@@ -1,0 +1,65 @@
+//go:build e2e
+
+package runner
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
+	"github.com/cellstone/cellstone/internal/model/job"
+)
+
+func (r *rig) startBesideStore(script string) job.Lease {
+	lease := r.grant(shell(script))
+	lease.Class = job.BesideStore
+	return r.assign(lease)
+}
+
+func TestANodeWithoutCgroupsRunsNoTaskBesideItsStore(t *testing.T) {
+	r := newRig(t, Settings{NoCgroups: true})
+	if r.Fitness().Confines {
+		t.Error("it says that it confines tasks")
+	}
+	r.ends(r.startBesideStore("true"), job.Lost, "cannot limit")
+}
+
+func TestATaskBesideTheStoreIsLimited(t *testing.T) {
+	r := newRig(t, Settings{})
+	if !r.Fitness().Confines {
+		t.Skip("this user cannot limit I/O with cgroups here")
+	}
+	lease := r.startBesideStore("sleep 1000")
+	r.await("a start", func() bool { return r.reportOf(lease).State == job.Running })
+	r.mu.Lock()
+	group, pid := r.runs[runID{lease.Task, lease.Epoch}].group(), r.runs[runID{lease.Task, lease.Epoch}].handle.Status().PID
+	r.mu.Unlock()
+	want := map[string]string{filepath.Join(group.Unified, "io.max"): "wbps=2097152", filepath.Join(group.Unified, "cgroup.procs"): fmt.Sprint(pid)}
+	if group.Unified == "" {
+		want = map[string]string{filepath.Join(group.IO, "blkio.throttle.write_bps_device"): " 2097152", filepath.Join(group.IO, "cgroup.procs"): fmt.Sprint(pid)}
+	}
+	for name, part := range want {
+		if text, err := os.ReadFile(name); !strings.Contains(string(text), part) {
+			t.Errorf("%s holds %q, without %q: %v", name, text, part, err)
+		}
+	}
+	r.withdraw(lease)
+	r.await("the removal of its cgroups", func() bool { return len(existing(group)) == 0 })
+
+	r.ends(r.startBesideStore("fallocate -l 1100M large && sleep 1000"), job.Failed, "its files took over 1.0 GiB")
+	if !group.LimitsBufferedWrites() {
+		r.ends(r.startBesideStore("while dd if=/dev/zero of=f bs=1M count=32; do rm f; sleep 0.05; done"), job.Failed, "it wrote over 2.0 MiB a second")
+	}
+}
+
+func existing(g cgroup.Group) (dirs []string) {
+	for _, dir := range []string{g.Unified, g.Memory, g.CPU, g.IO} {
+		if _, err := os.Stat(dir); err == nil {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
+)
+
+func TestElasticSeeds(t *testing.T) {
+	leaveToFullRun(t)
+	sweep(t, RunElastic, seedsToRun(4), enoughJobSeeds, jobHappenings)
+}
+
+func TestFleetElasticSeeds(t *testing.T) {
+	leaveToFullRun(t)
+	sweep(t, RunFleetElastic, seedsToRun(2), enoughJobSeeds, jobHappenings)
+}
+
+// fillUp returns once the filler has every slot that some other tasks do not. Its tasks would take a minute to stop.
+func (o *owners) fillUp(others int) {
+	o.fill(time.Minute)
+	o.must(o.until(time.Minute, func() bool { return len(o.filler.Running()) == o.filler.Spec.Count-others }), "the filler runs only %v", o.filler.Running())
+}
+
+// stopping counts the filler's tasks that have had notice.
+func (o *owners) stopping() int {
+	return len(slices.DeleteFunc(o.filler.Running(), func(in *jobcheck.Instance) bool { return !in.Noticed }))
+}
+
+// dismissFiller keeps its long grace out of the final checks.
+func (o *owners) dismissFiller() {
+	o.filler.Stopped = true
+	o.unstopped(o.filler)
+	o.wait(time.Minute)
+}
+
+func TestStoryALostCheckoutTaskRunsAgainThoughEveryPoolIsFullAndItsSchedulerDiesInMidPreemption(t *testing.T) {
+	tellOfJobs(t, 3, func(sh *shift) {
+		o := sh.owners
+		shop := o.serve(cell.PoolCheckout, 1)
+		o.fillUp(sh.service.Spec.Count + 1)
+		lost := sh.those(func(m *machine) bool { return m.runner == shop.Running()[0].Machine })[0]
+		fault := sh.now
+		lost.cutPower()
+		sh.until(rerunLimit, func() bool { return o.stopping() > 0 || len(shop.Running()) > 0 })
+		sh.wait(sh.between(0, 2*time.Second))
+		leader := sh.cellLeader()
+		leader.kill()
+		leader.start()
+		o.expectReruns(shop, fault, lost)
+		o.dismissFiller()
+	})
+}
+
+func TestStoryCheckoutGrowsOverAFullFleetThoughItsCellFailsInMidPreemption(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, _ *jobcheck.Order) {
+		o := sc.owners
+		o.fillUp(0)
+		began := sc.now
+		o.expectReruns(o.place(o.plainService(cell.PoolCheckout, 10)), began) // No one cell has room for it.
+
+		more := o.place(o.plainService(cell.PoolCheckout, 2))
+		sc.until(rerunLimit, func() bool { return more.Accepted && (o.stopping() > 0 || len(more.Running()) > 0) })
+		home := o.home(more.Spec.Name)
+		home.destroy()
+		command := sc.now
+		sc.failOver(home, anyLoss)
+		o.expectReruns(more, command, home.machines...)
+		o.dismissFiller()
+	})
+}
