@@ -19,3 +19,35 @@ func TestPreemptibleWorkGivesWay(t *testing.T) {
 	sh.awaitJob("filler", object{"counts": object{"queued": 3.0}})
 	sh.run("job", "run", "--name=more", "--preemptible", "--", "true").fails(3, "pool_closed")
 }
+
+func TestTeamsKeepToTheirJobsPoolsAndQuotas(t *testing.T) {
+	sh := newFleet(t, "--nodes=3", "--batch=1", "--node-flag=--trust-tasks")
+	as := func(team string) shell {
+		token := sh.ok("token", "create", team, "--role=jobs:"+team, "--pool=batch").object()["token"].(string)
+		return sh.withEnv("CELLSTONE_TOKEN="+token, "CELLSTONE_ADDR="+sh.ok("endpoints").object()["grpc"].(string))
+	}
+	search, ads := as("search"), as("ads")
+	sh.run("token", "create", "a", "--role=look", "--pool=batch").fails(2, "bad_request")
+	sh.run("token", "create", "a", "--role=jobs", "--pool=gpu").fails(2, "bad_request")
+	sh.run("quota", "set", "search").fails(2, "bad_request")
+	sh.run("quota", "set", "search", "--max-priority=101").fails(2, "bad_request")
+	sh.run("quota", "delete", "search").fails(1, "unknown_quota")
+	search.run("quota", "set", "search", "--cpu=100").fails(3, "forbidden")
+	sh.ok("quota", "set", "search", "--cpu=2")
+	sh.ok("quota", "set", "search", "--max-priority=60").has(`{"team": "search", "cpu": 2, "max_priority": 60}`)
+
+	search.run("job", "run", "--name=a", "--priority=61", "--", "true").fails(3, "priority_too_high")
+	search.run("job", "run", "--name=a", "--pool=checkout", "--", "true").fails(3, "forbidden")
+	search.run("job", "run", "--name=a", "--team=ads", "--", "true").fails(3, "forbidden")
+	search.ok("job", "run", "--name=index", "--service", "--count=3", "--cpu=1", "--", "sh", "-c", "echo private; exec sleep 1000")
+	search.awaitJob("index", object{"team": "search", "counts": object{"running": 2.0, "queued": 1.0}}).says("waits for the quota of team search")
+	ads.ok("quota", "list").has(`{"quotas": [{"team": "search", "cpu": 2, "used": {"cpu": 2}}]}`)
+
+	for _, args := range [][]string{{"status", "index"}, {"logs", "index"}, {"stop", "index"}, {"scale", "index", "0"}, {"run", "--name=index", "--service", "--", "true"}} {
+		ads.run(append([]string{"job"}, args...)...).fails(3, "forbidden")
+	}
+	sh.ok("quota", "delete", "search")
+	search.awaitJob("index", object{"counts": object{"running": 3.0}})
+	search.ok("job", "logs", "index").says("private")
+	search.ok("job", "stop", "index")
+}

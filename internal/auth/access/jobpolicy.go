@@ -1,7 +1,9 @@
 package access
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -31,11 +33,39 @@ func (k Keyring) Pool(name string) Pool {
 	return Pool{Name: name, Open: job.Policy{}.IsOpen(name)}
 }
 
+// A Quota is a team's. Of two records of one team, the later holds. One that has been deleted has no limits.
+type Quota struct {
+	Team    string    `json:"team"`
+	Changed time.Time `json:"changed"`
+	Limits  job.Quota `json:"limits"`
+}
+
+func byTeam(a, b Quota) int { return strings.Compare(a.Team, b.Team) }
+
+func lastQuotaFirst(a, b Quota) int {
+	textA, _ := json.Marshal(a.Limits) // Plain data.
+	textB, _ := json.Marshal(b.Limits)
+	return cmp.Or(b.Changed.Compare(a.Changed), bytes.Compare(textA, textB))
+}
+
+// Quota returns the record of a team, which has no date if it has never had a quota.
+func (k Keyring) Quota(team string) Quota {
+	if i, found := slices.BinarySearchFunc(k.Quotas, Quota{Team: team}, byTeam); found {
+		return k.Quotas[i]
+	}
+	return Quota{Team: team}
+}
+
 // JobPolicy returns what the keyring says to a scheduler.
 func (k Keyring) JobPolicy() job.Policy {
-	policy := job.Policy{Pools: map[string]bool{}}
+	policy := job.Policy{Pools: map[string]bool{}, Quotas: map[string]job.Quota{}}
 	for _, p := range k.Pools {
 		policy.Pools[p.Name] = p.Open
+	}
+	for _, q := range k.Quotas {
+		if q.Limits != (job.Quota{}) {
+			policy.Quotas[q.Team] = q.Limits
+		}
 	}
 	return policy
 }

@@ -21,6 +21,7 @@ type Keyring struct {
 	Signers  []Signer  `json:"signers,omitempty"`  // In order of node.
 	Secrets  []Secret  `json:"secrets,omitempty"`  // In order of name.
 	Pools    []Pool    `json:"pools,omitempty"`    // Likewise.
+	Quotas   []Quota   `json:"quotas,omitempty"`   // In order of team.
 }
 
 // A Removal shuts out the certificates that a node or a cell has had so far, or the tokens of a job's tasks.
@@ -47,6 +48,7 @@ func (k Keyring) Merge(other Keyring) Keyring {
 		Signers:  union(k.Signers, other.Signers, byNode, latestFirst),
 		Secrets:  union(k.Secrets, other.Secrets, bySecretName, lastChangedFirst),
 		Pools:    union(k.Pools, other.Pools, byPoolName, lastPoolFirst),
+		Quotas:   union(k.Quotas, other.Quotas, byTeam, lastQuotaFirst),
 	}
 }
 
@@ -112,6 +114,7 @@ func (k Keyring) Since(old Keyring) Keyring {
 		Signers:  changed(k.Signers, old.Signers, byNode, latestFirst),
 		Secrets:  changed(k.Secrets, old.Secrets, bySecretName, lastChangedFirst),
 		Pools:    changed(k.Pools, old.Pools, byPoolName, lastPoolFirst),
+		Quotas:   changed(k.Quotas, old.Quotas, byTeam, lastQuotaFirst),
 	}
 }
 
@@ -132,7 +135,7 @@ func (k Keyring) WithoutExpired(before time.Time) Keyring {
 
 // Empty reports whether the keyring holds nothing.
 func (k Keyring) Empty() bool {
-	return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers)+len(k.Secrets)+len(k.Pools) == 0
+	return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers)+len(k.Secrets)+len(k.Pools)+len(k.Quotas) == 0
 }
 
 // Digest tells two keyrings apart without sending either.

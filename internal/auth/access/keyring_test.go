@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 var epoch = time.Unix(1_800_000_000, 0).UTC()
@@ -26,10 +28,13 @@ func keyrings() *rapid.Generator[Keyring] {
 	pools := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Pool {
 		return Pool{name.Draw(t, "pool"), moment.Draw(t, "changed"), rapid.Bool().Draw(t, "open")}
 	}))
+	quotas := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Quota {
+		return Quota{name.Draw(t, "team"), moment.Draw(t, "changed"), job.Quota{MaxPriority: rapid.Ptr(rapid.IntRange(0, 1), true).Draw(t, "priority")}}
+	}))
 	return rapid.Custom(func(t *rapid.T) Keyring {
 		return Keyring{}.Merge(Keyring{
 			tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers"), secrets.Draw(t, "secrets"),
-			pools.Draw(t, "pools"),
+			pools.Draw(t, "pools"), quotas.Draw(t, "quotas"),
 		})
 	})
 }

@@ -48,6 +48,8 @@ func (w *Manager) Handle(mux *http.ServeMux) {
 		adminapi.MethodSecrets.Serve(w.listSecrets),
 		adminapi.MethodSetPool.Serve(w.setPool),
 		adminapi.MethodPools.Serve(w.listPools),
+		adminapi.MethodSetQuota.Serve(w.setQuota),
+		adminapi.MethodDeleteQuota.Serve(w.deleteQuota),
 		methodSecretsKey.Serve(w.giveSecretsKey),
 		MethodCertify.Serve(w.certify),
 		MethodTell.ServeUpTo(gossip.MaxMessageSize, w.hear),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func (r *rig) startBesideStore(script string) job.Lease {
@@ -52,6 +53,17 @@ func TestATaskBesideTheStoreIsLimited(t *testing.T) {
 	r.ends(r.startBesideStore("fallocate -l 1100M large && sleep 1000"), job.Failed, "its files took over 1.0 GiB")
 	if !group.LimitsBufferedWrites() {
 		r.ends(r.startBesideStore("while dd if=/dev/zero of=f bs=1M count=32; do rm f; sleep 0.05; done"), job.Failed, "it wrote over 2.0 MiB a second")
+	}
+}
+
+func TestOutputIsOnlyForItsTeam(t *testing.T) {
+	r, spec := newRig(t, Settings{}), shell("echo private")
+	spec.Delegation.Team = "search"
+	r.run(spec)
+	for team, want := range map[string]int{"search": 1, "ads": 0} {
+		if page, _ := r.Runner.Output(t.Context(), adminapi.OutputRequest{Job: "test", Teams: []string{team}}); len(page.Lines) != want {
+			t.Errorf("team %s reads %v", team, page.Lines)
+		}
 	}
 }
 

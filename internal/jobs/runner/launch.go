@@ -33,7 +33,7 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	r.record.Origin, r.record.Addr = r.site.origin, r.site.Addr
 	r.record.CPU, r.record.Class = order.Spec.CPU, order.Class
 	r.record.SetAside = order.Spec.Needs().Memory
-	r.record.Tables = order.Spec.Delegation.Tables
+	r.record.Tables, r.record.Team = order.Spec.Delegation.Tables, order.Spec.Delegation.Team
 	if check, ok := order.Spec.Check(); ok {
 		r.record.Health = &check
 	}

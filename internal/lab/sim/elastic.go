@@ -29,6 +29,10 @@ func (o *owners) setPools(batch, checkout bool) {
 	o.policy.Pools = map[string]bool{cell.PoolBatch: batch, cell.PoolCheckout: checkout}
 }
 
+func (o *owners) setQuota(team string, tasks int) {
+	o.policy.Quotas = map[string]job.Quota{team: {CPU: new(job.CPU(tasks) * job.Core)}}
+}
+
 // fill opens both pools, and submits a preemptible service that has a task for every slot.
 func (o *owners) fill(grace time.Duration) {
 	o.setPools(true, true)
@@ -44,5 +48,6 @@ func (o *owners) fill(grace time.Duration) {
 // startFilling leaves the filler running to the end, so all other work must get by through preemption.
 func (o *owners) startFilling() {
 	o.fill(pick(o.dice, 0, time.Second, 5*time.Second))
+	o.often(20*time.Second, func() { o.setQuota("search", o.IntN(4)) })
 	o.often(15*time.Second, func() { o.setPools(o.chance(0.8), o.chance(0.7)) })
 }

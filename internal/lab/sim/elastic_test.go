@@ -72,3 +72,34 @@ func TestStoryCheckoutGrowsOverAFullFleetThoughItsCellFailsInMidPreemption(t *te
 		o.dismissFiller()
 	})
 }
+
+func TestStoryATeamStaysWithinItsQuotaInAllCellsThoughSchedulersDie(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, _ *jobcheck.Order) {
+		const quota = 3
+		o, most := sc.owners, 0
+		o.setQuota("search", quota)
+		var jobs []*order
+		for range 4 {
+			spec := o.spec(o.name("batch"), cell.PoolBatch, 6)
+			spec.Team = "search"
+			jobs = append(jobs, o.place(o.floor.NewOrder(spec, jobcheck.Work{Lasts: sc.between(time.Second, 3*time.Second)})))
+		}
+		for second := range 40 {
+			if second%10 == 5 {
+				leader := pick(sc.dice, sc.cells...).cellLeader()
+				leader.kill()
+				leader.start()
+			}
+			sc.until(time.Second, func() bool {
+				running := o.floor.Running(func(*jobcheck.Instance) bool { return true })
+				most = max(most, len(running))
+				sc.must(most <= quota, "these run at once: %v", running)
+				return false
+			})
+		}
+		sc.must(most == quota, "no more than %d ran at once", most)
+		for _, j := range jobs {
+			o.await("running "+j.Spec.Name, func() error { return o.unmet(j) })
+		}
+	})
+}

@@ -156,6 +156,7 @@ func (m *machine) discharge() {
 func (o *owners) rest() {
 	if o.running = false; o.elastic {
 		o.setPools(true, true)
+		o.setQuota("search", 8)
 	}
 	for _, s := range o.cells() {
 		s.each((*machine).discharge)

@@ -113,6 +113,9 @@ func (o *owners) batch(name string) *jobcheck.Order {
 	spec := o.spec(name, pick(o.dice, cell.PoolBatch, cell.PoolCheckout), pick(o.dice, 1, 1, 2, 7))
 	spec.Priority, spec.Retries = pick(o.dice, 50, 50, 90), o.IntN(3)
 	spec.Preemptible = o.elastic && o.chance(0.5)
+	if o.elastic {
+		spec.Team = pick(o.dice, "", "ads", "search")
+	}
 	return o.floor.NewOrder(spec, jobcheck.Work{Lasts: o.around(200*ms, 12*time.Second), Flaky: o.chance(0.2), Writes: o.chance(0.5)})
 }
 

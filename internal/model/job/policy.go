@@ -4,7 +4,8 @@ import "github.com/cellstone/cellstone/internal/model/cell"
 
 // A Policy is what admins have decided about all jobs. The zero Policy is that of a new fleet.
 type Policy struct {
-	Pools map[string]bool // Whether each is open to preemptible work, if an admin has said.
+	Pools  map[string]bool  // Whether each is open to preemptible work, if an admin has said.
+	Quotas map[string]Quota // By team.
 }
 
 // IsOpen reports whether preemptible tasks may run in a pool.

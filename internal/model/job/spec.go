@@ -35,6 +35,7 @@ type Spec struct {
 	Name  string `json:"name"`
 	Kind  Kind   `json:"kind"`
 	Count int    `json:"count"`
+	Team  string `json:"team,omitempty"`
 
 	Template
 

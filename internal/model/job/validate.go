@@ -22,8 +22,9 @@ const (
 	MaxSize  = 64 << 10 // Of its YAML, and of its JSON.
 	MaxGrace = time.Hour
 
-	maxFiles = 64
-	maxPorts = 16
+	maxPriority = 100
+	maxFiles    = 64
+	maxPorts    = 16
 )
 
 // ErrInvalid is wrapped by every error that Parse and Validate return.
@@ -85,11 +86,12 @@ func (s Spec) Validate() error {
 	known := !slices.ContainsFunc(s.Spread, func(over Spread) bool { return over != OverDomains && over != OverCells })
 	return cmp.Or(
 		CheckName(s.Name),
+		CheckTeam(cmp.Or(s.Team, "none")),
 		require(s.Kind == Batch || s.Kind == Service, "kind", "it is %s or %s, not %q", Batch, Service, s.Kind),
 		between("count", s.Count, 0, MaxCount),
 		require(s.Count > 0 || s.Kind == Service, "count", "a batch job has at least 1 task"),
 		s.Template.validate(),
-		between("priority", s.Priority, 0, 100),
+		between("priority", s.Priority, 0, maxPriority),
 		CheckPool(s.Pool),
 		require(known, "spread", "it lists %s, %s or both, not %q", OverDomains, OverCells, s.Spread),
 		between("retries", s.Retries, 0, 1000),

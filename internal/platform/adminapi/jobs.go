@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // The methods about jobs.
@@ -27,6 +28,8 @@ const (
 	CodeNoScheduler = "no_scheduler" // The job's home does not answer. It may pass.
 	CodeUnprotected = "unprotected"  // The job's span waits for a standby. It may pass.
 	CodePoolClosed  = "pool_closed"  // No pool that a preemptible job may use is open to it.
+
+	CodePriorityTooHigh = "priority_too_high" // For the job's team.
 )
 
 // A JobState is that of a job, or of one task.
@@ -93,7 +96,8 @@ type JobSummary struct {
 	Submitted time.Time  `json:"submitted"`
 	Ended     time.Time  `json:"ended,omitzero"`
 
-	Preemptible bool `json:"preemptible,omitempty"`
+	Team        string `json:"team,omitempty"`
+	Preemptible bool   `json:"preemptible,omitempty"`
 
 	// No lease of this job is below FirstEpoch, and every lease of an earlier job
 	// of the same name is.
@@ -152,6 +156,19 @@ type JobStatus struct {
 
 	Tasks []TaskStatus `json:"tasks"`
 	Next  int          `json:"next,omitempty"` // The From of the next page, if there is one.
+}
+
+// CheckTeam refuses a caller whose token is for other teams' jobs.
+func (s *JobStatus) CheckTeam(callers job.Scope) error {
+	return Forbid(job.Scope{Teams: callers.Teams}.Check(&s.Spec))
+}
+
+// Forbid turns what is wrong with a caller's rights, if anything, into a refusal.
+func Forbid(why error) error {
+	if why == nil {
+		return nil
+	}
+	return Errorf(Refused, wire.RejectForbidden, "%v", why)
 }
 
 // RestrictTo removes the parts of the spec that may hold secrets, and the reasons that quote them, unless a caller with

@@ -69,6 +69,9 @@ type Config struct {
 	// Revocations returns how often the tokens of a job's tasks have been revoked, as far as the node knows.
 	Revocations func(job string) int
 
+	// JobPolicy returns what admins have decided about jobs, likewise.
+	JobPolicy func() job.Policy
+
 	// Now returns the cell time. Nil for the machine's clock.
 	Now func() time.Time
 

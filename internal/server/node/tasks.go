@@ -60,5 +60,8 @@ func (d *listeners) taskOutput(ctx context.Context, req adminapi.OutputRequest) 
 	if req.Within == nil || !callers.Covers(*req.Within) {
 		req.Within = &callers
 	}
+	if teams := access.From(ctx).Scope().Teams; len(teams) > 0 {
+		req.Teams = teams
+	}
 	return d.plane.runner.Output(ctx, req)
 }

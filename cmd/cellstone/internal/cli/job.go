@@ -86,6 +86,7 @@ runs it once more. A changed service is updated, a few tasks at a time.`,
 // addSpecFlags returns a function that completes spec once the flags are parsed.
 func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.StringVar(&spec.Name, "name", "", "the job's name")
+	flags.StringVar(&spec.Team, "team", "", "the team whose job it is (default: your token's, if it has just one)")
 	flags.StringVar(&spec.Image, "image", "", "run in this image: a registry's `reference`, or oci:FOLDER for an OCI layout on the nodes")
 	flags.StringVar(&spec.ImageLogin, "image-login", "", "the `secret` that holds USER:PASSWORD for the registry")
 	flags.StringArrayVar((*[]string)(&spec.Args), "arg", nil, "pass this `argument` to the image's entry point, in place of its own; repeat the flag for more")

@@ -51,6 +51,9 @@ func (a *app) jobStatus(ctx context.Context, name string, whole bool) (adminapi.
 
 func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 	fmt.Fprintln(w, jobHeadline(s))
+	if s.Team != "" {
+		fmt.Fprintf(w, "It belongs to team %s.\n", s.Team)
+	}
 	if s.Submitter != "" {
 		rights := cmp.Or(strings.Join(s.Tables.Roles(), ", "), "no access to tables")
 		fmt.Fprintf(w, "It was submitted with the token %s, and its tasks have %s.\n", s.Submitter, rights)
@@ -136,8 +139,8 @@ func (a *app) listJobsCommand() *cobra.Command {
 		all.Jobs = list(all.Jobs)
 		a.warnOfSilence(all.Silent)
 		return a.print(all, func(w io.Writer) {
-			columns(w, "JOB KIND POOL STATE HOME TASKS", all.Jobs, func(s adminapi.JobSummary) []any {
-				return []any{s.Name, s.Kind, describePool(s), s.State, cmp.Or(s.Home, "unknown"), describeCounts(s)}
+			columns(w, "JOB TEAM KIND POOL STATE HOME TASKS", all.Jobs, func(s adminapi.JobSummary) []any {
+				return []any{s.Name, cmp.Or(s.Team, "-"), s.Kind, describePool(s), s.State, cmp.Or(s.Home, "unknown"), describeCounts(s)}
 			})
 		})
 	}

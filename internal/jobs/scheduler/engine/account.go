@@ -86,8 +86,8 @@ func (t *task) returning() bool { return t.Owed && t.State.ended() && !t.part.is
 func (p *part) account() Account {
 	a := Account{IsHead: p.isHead(), Shards: []ShardID{p.shard.ID}, EndCounts: p.EndCounts}
 	a.Summary = adminapi.JobSummary{
-		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Preemptible: p.Spec.Preemptible, Count: p.Spec.Count,
-		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial,
+		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.Spec.Count,
+		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial, Team: p.Spec.Team, Preemptible: p.Spec.Preemptible,
 	}
 	if p.isHead() {
 		a.Summary.Home = p.shard.board.cell

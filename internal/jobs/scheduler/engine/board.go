@@ -50,6 +50,10 @@ type Board struct {
 	policy      job.Policy
 	preemptible map[int]int // Counts the preemptible leases and offers, by priority.
 
+	teams                 map[string]*team
+	capacity              job.Resources // Of the live nodes, at the last pass.
+	waitsForQuota, canBid bool
+
 	holds     []hold        // Of the last pass.
 	revisitAt time.Duration // When a line may begin to preempt.
 
@@ -71,7 +75,7 @@ func New(cell, region string, silent map[string]time.Duration, now time.Duration
 	b := &Board{
 		cell: cell, region: region, now: now, started: now, confirmed: never, ticked: now, swept: now,
 		byName: map[string]*node{}, parts: map[string][]*part{}, permits: fence.NewLedger(now), queue: newQueue(),
-		abandoned: map[string]time.Duration{}, preemptible: map[int]int{}, revisitAt: forever,
+		abandoned: map[string]time.Duration{}, preemptible: map[int]int{}, teams: map[string]*team{}, revisitAt: forever,
 	}
 	for _, name := range slices.Sorted(maps.Keys(silent)) {
 		b.node(name).heard -= silent[name]
@@ -109,6 +113,7 @@ func (b *Board) Tick() {
 	if b.ticked = b.now; b.now-b.swept >= sweepEvery {
 		b.swept = b.now
 		b.sweep()
+		b.forgetIdleTeams()
 	}
 }
 

@@ -43,14 +43,14 @@ type lease struct {
 
 // The terms of a lease can change while it lasts.
 type terms struct {
-	pool                 string
+	pool, team           string
 	priority             int
 	preemptible, service bool
 }
 
 func (t *task) termsOn(n *node) terms {
 	d := t.demand()
-	return terms{pool: d.leasePool(n), priority: d.Priority, preemptible: d.Preemptible, service: t.part.Spec.Kind == job.Service}
+	return terms{pool: d.leasePool(n), team: d.Team, priority: d.Priority, preemptible: d.Preemptible, service: t.part.Spec.Kind == job.Service}
 }
 
 type leaseID struct {
@@ -88,6 +88,8 @@ func (l *lease) count(by int) {
 	needs := times(l.needs, by)
 	n.used, n.services = plus(n.used, needs), plus(n.services, times(needs, oneIf(l.service)))
 	n.edition++
+	team := l.shard.board.team(l.team)
+	team.used, team.services = plus(team.used, needs), plus(team.services, times(needs, oneIf(l.service)))
 	if counts := l.shard.board.preemptible; l.preemptible {
 		n.preemptible = plus(n.preemptible, needs)
 		if counts[l.priority] += by; counts[l.priority] == 0 {

@@ -11,6 +11,9 @@ import (
 // maxOffers bounds one call of Place, for the sake of whatever shares its thread.
 const maxOffers = 1000
 
+// maxSearches does the same for the demands that preempt, each of which takes a look at every preemptible task.
+const maxSearches = 128
+
 // maxUnmet bounds the stuck sizes that each line is compared with, or a pass would be quadratic in the number of sizes.
 // The comparison only saves a look at the nodes.
 const maxUnmet = 64
@@ -20,22 +23,21 @@ func (b *Board) Stirred() bool { return b.stirred }
 
 // Place offers queued tasks to nodes, and returns how many.
 func (b *Board) Place() (offers int) {
+	b.resetTeams()
 	if b.stirred, b.revisitAt, b.holds = false, forever, nil; len(b.queue.lines) == 0 {
 		return 0
 	}
-	lines := b.queue.inOrder()
-	p := b.newPass(leastOf(lines))
-	for len(lines) > 0 {
-		if offers == maxOffers {
+	teams, p := b.queue.byTeam(), b.newPass(b.queue.least())
+	for len(teams) > 0 {
+		if offers == maxOffers || len(p.planner.plans) == maxSearches {
 			b.stirred = true
 			return offers
 		}
-		if p.serve(lines[0]) {
-			offers++
-			lines = reorderFirst(lines)
-		} else {
-			lines = lines[1:]
-		}
+		l := teams[0][0]
+		offered := p.serve(l)
+		offers += oneIf(offered)
+		teams[0] = reorderFirst(teams[0], !offered || len(l.tasks) == 0, compareLines)
+		teams = reorderFirst(teams, len(teams[0]) == 0, compareTeams)
 	}
 	return offers
 }
@@ -57,18 +59,23 @@ func (b *Board) newPass(least job.Resources) *pass {
 // serve offers a node to a line's first task, and reports whether it could. If not, the line's turn is over.
 func (p *pass) serve(l *line) (offered bool) {
 	b, stuck := p.board, false
+	l.overQuota = b.inRegion(l.Demand) && b.outOfQuota(l)
 	switch {
 	case !b.inRegion(l.Demand):
 		stuck = !l.resting
+	case l.overQuota:
 	case l.resting, l.adopted && b.adoptions < 1 && !p.isUnmet(l): // Its tasks wait for a timer.
 		keep(p.room.openTo(l.Demand, l.rerun), l.Demand, len(l.tasks))
+		l.team.keepQuota(l)
 	case l.adopted && b.adoptions < 1:
 		stuck = true
-	case p.place(l):
-		return true
+	case l.team.waits > 0: // It gets its turn once the cell has bid for quota.
+		stuck = l.stuck
+		p.keepFor(l)
 	default:
-		stuck = true
-		p.holdOpen(l)
+		if offered, stuck = p.place(l); offered {
+			return true
+		}
 	}
 	b.jams += oneIf(stuck && !l.stuck)
 	l.stuck = stuck
@@ -76,24 +83,47 @@ func (p *pass) serve(l *line) (offered bool) {
 }
 
 // place takes free room if there is any, and otherwise that of preemptible tasks.
-func (p *pass) place(l *line) bool {
+func (p *pass) place(l *line) (offered, stuck bool) {
 	b, t := p.board, l.tasks[0]
-	if c := p.freeRoomFor(l); c != nil {
+	var preemption *plan
+	c := p.freeRoomFor(l)
+	if c == nil {
+		if !l.short {
+			l.short, l.shortSince = true, b.now
+		}
+		preemption = p.planner.choose(l)
+	}
+	switch {
+	case c == nil && preemption == nil:
+		p.holdOpen(l)
+		return false, true
+	case b.needsBid(l):
+		p.keepFor(l)
+		return false, false
+	case c != nil:
 		c.take(l.Needs, 1)
 		b.offer(t, c.node)
-		return true
+	default:
+		b.makeRoom(preemption, t)
+		b.offer(t, preemption.node)
+		p.room.measure(preemption.node)
 	}
-	if !l.short {
-		l.short, l.shortSince = true, b.now
+	l.team.share = shareOf(l.team.used, b.capacity)
+	return true, false
+}
+
+// keepFor keeps room for a line until the cell has bid, or the teams that need no bid would always take it first.
+func (p *pass) keepFor(l *line) {
+	if p.isUnmet(l) {
+		return
 	}
-	plan := p.planner.choose(l)
-	if plan == nil {
-		return false
+	tasks := min(len(l.tasks), timesIn(l.team.left(), l.Needs))
+	for _, pool := range l.pools() {
+		tasks -= fill(p.room.openTo(l.in(pool), l.rerun), l.Demand, tasks)
 	}
-	b.makeRoom(plan, t)
-	b.offer(t, plan.node)
-	p.room.measure(plan.node)
-	return true
+	if tasks > 0 {
+		p.unmet = appendRecent(p.unmet, l.lineKey)
+	}
 }
 
 func (p *pass) freeRoomFor(l *line) *candidate {
@@ -231,10 +261,10 @@ func (b *Board) candidates(least job.Resources) map[string][]candidate {
 	return pools
 }
 
-func leastOf(lines []*line) job.Resources {
-	least := lines[0].Needs
-	for _, l := range lines {
-		least = job.Resources{CPU: min(least.CPU, l.Needs.CPU), Memory: min(least.Memory, l.Needs.Memory)}
+func (q queue) least() job.Resources {
+	least := job.Quota{}.Limit()
+	for _, l := range q.lines {
+		least = lesser(least, l.Needs)
 	}
 	return least
 }
@@ -244,6 +274,9 @@ func (b *Board) explain(l *line) string {
 	d := l.Demand
 	if !b.inRegion(d) {
 		return fmt.Sprintf("no cell in region %s has room for it", d.Region)
+	}
+	if l.overQuota {
+		return l.explainQuota()
 	}
 	var counts [len(rejections)]int
 	var why []string

@@ -18,6 +18,7 @@ const noPool = "none"
 func (b *Board) SetPolicy(policy job.Policy) {
 	before := b.policy
 	b.policy = policy
+	b.learnQuotas()
 	if maps.Equal(before.Pools, policy.Pools) {
 		return
 	}

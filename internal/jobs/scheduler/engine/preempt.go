@@ -169,7 +169,7 @@ func (b *Board) preemptsFrom(l *line) time.Duration {
 // choose returns the cheapest plan for a line's first task, or nil.
 func (pl *planner) choose(l *line) *plan {
 	b, s := pl.board, search{l.lineKey, l.urgency()}
-	if s.below < pl.least {
+	if s.Team = ""; s.below < pl.least { // All teams can share the plans.
 		return nil
 	}
 	if from := b.preemptsFrom(l); b.now < from { // It may still take the room of tasks that are stopping anyway.

@@ -16,7 +16,7 @@ import (
 
 var bothPoolsOpen = job.Policy{Pools: map[string]bool{cell.PoolCheckout: true}}
 
-// run submits a job of whole cores. Its traits are "preemptible", "checkout" and "service".
+// run submits a job of whole cores. Its traits are "preemptible", "checkout", "service" and "team-NAME".
 func (r *rig) run(name string, count, cores, priority int, traits ...string) {
 	req := specOf(name, cell.PoolBatch, count)
 	spec := &req.Spec
@@ -26,6 +26,9 @@ func (r *rig) run(name string, count, cores, priority int, traits ...string) {
 	}
 	if slices.Contains(traits, "service") {
 		spec.Kind = job.Service
+	}
+	if i := slices.IndexFunc(traits, func(trait string) bool { return strings.HasPrefix(trait, "team-") }); i >= 0 {
+		spec.Team = traits[i]
 	}
 	if _, err := r.shard.Submit(req); err != nil {
 		panic(err)

@@ -18,9 +18,10 @@ type Demand struct {
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
 
-	Priority  int  `json:"priority,omitempty"`
-	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
-	Image     bool `json:"image,omitempty"`     // The node must be able to run images.
+	Team      string `json:"team,omitempty"`
+	Priority  int    `json:"priority,omitempty"`
+	Untrusted bool   `json:"untrusted,omitempty"` // See job.Delegation.
+	Image     bool   `json:"image,omitempty"`     // The node must be able to run images.
 
 	Preemptible bool `json:"preemptible,omitempty"`
 	AnyPool     bool `json:"any_pool,omitempty"` // It is preemptible, and may use other pools than Pool.
@@ -48,7 +49,7 @@ func (t *task) demand() Demand {
 func demandOf(spec *job.Spec, t *job.Template, needs job.Resources) Demand {
 	return Demand{
 		Pool: spec.Pool, Region: spec.Region, Needs: needs, Priority: spec.Priority, Untrusted: t.Delegation.Untrusted, Image: t.Image != "",
-		Preemptible: spec.Preemptible, AnyPool: spec.Preemptible,
+		Team: spec.Team, Preemptible: spec.Preemptible, AnyPool: spec.Preemptible && !spec.Delegation.OwnPool,
 	}
 }
 
@@ -79,8 +80,10 @@ func (t *task) ready() bool { return t.line != nil && !t.line.resting }
 // A line is a heap, whose first task is the next to start.
 type line struct {
 	lineKey
-	tasks []*task
-	stuck bool // The cell had no room for it, when it was last tried.
+	team      *team
+	tasks     []*task
+	stuck     bool // The cell had no room for it, when it was last tried.
+	overQuota bool // It was not tried, for that reason.
 
 	short      bool // It has found no free room, at some time.
 	shortSince time.Duration
@@ -91,7 +94,7 @@ func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
 func (q queue) add(t *task, resting bool) {
 	key := lineKey{t.demand(), t.Runs > 0, t.adopted, resting}
 	if q.lines[key] == nil {
-		q.lines[key] = &line{lineKey: key}
+		q.lines[key] = &line{lineKey: key, team: t.board().team(key.Team)}
 	}
 	heap.Push(q.lines[key], t)
 }
@@ -113,23 +116,40 @@ func (b *Board) dequeue(t *task) {
 // inOrder returns the lines in the order of their first tasks.
 func (q queue) inOrder() []*line { return slices.SortedFunc(maps.Values(q.lines), compareLines) }
 
+// byTeam returns each team's lines in order, and the teams in the order of their first lines. An offer changes its team's
+// share, and so the turn of all its lines.
+func (q queue) byTeam() [][]*line {
+	teams := map[*team][]*line{}
+	for _, l := range q.lines {
+		teams[l.team] = append(teams[l.team], l)
+	}
+	for _, lines := range teams {
+		slices.SortFunc(lines, compareLines)
+	}
+	return slices.SortedFunc(maps.Values(teams), compareTeams)
+}
+
+func compareTeams(a, b []*line) int { return compareLines(a[0], b[0]) }
+
+// compareLines goes by urgency. Among equals, tasks that have run before are first, and then the team that has the least
+// of the cell, by the resource of which it has the most. That is dominant resource fairness.
 func compareLines(a, b *line) int {
-	if order := b.urgency() - a.urgency(); order != 0 {
+	if order := cmp.Or(b.urgency()-a.urgency(), oneIf(b.rerun)-oneIf(a.rerun), cmp.Compare(a.team.share, b.team.share)); order != 0 {
 		return order
 	}
 	return compareTurns(a.tasks[0], b.tasks[0])
 }
 
-// reorderFirst puts some lines in order again, after a task has left the first.
-func reorderFirst(lines []*line) []*line {
-	first, rest := lines[0], lines[1:]
-	if len(first.tasks) == 0 {
+// reorderFirst puts some items in order again, after a change to the first. It drops that one if it is done.
+func reorderFirst[T any](items []T, done bool, compare func(a, b T) int) []T {
+	first, rest := items[0], items[1:]
+	if done {
 		return rest
 	}
-	ahead, _ := slices.BinarySearchFunc(rest, first, compareLines)
-	copy(lines, rest[:ahead])
-	lines[ahead] = first
-	return lines
+	ahead, _ := slices.BinarySearchFunc(rest, first, compare)
+	copy(items, rest[:ahead])
+	items[ahead] = first
+	return items
 }
 
 // compareTurns puts a task that has lost its place before one that never had any.

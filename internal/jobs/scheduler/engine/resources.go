@@ -25,3 +25,11 @@ func timesIn(room, needs job.Resources) int {
 func shareOf(part, whole job.Resources) float64 {
 	return max(float64(part.CPU)/float64(max(whole.CPU, 1)), float64(part.Memory)/float64(max(whole.Memory, 1)))
 }
+
+func lesser(a, b job.Resources) job.Resources {
+	return job.Resources{CPU: min(a.CPU, b.CPU), Memory: min(a.Memory, b.Memory)}
+}
+
+func greater(a, b job.Resources) job.Resources {
+	return job.Resources{CPU: max(a.CPU, b.CPU), Memory: max(a.Memory, b.Memory)}
+}

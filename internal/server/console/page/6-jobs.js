@@ -6,7 +6,7 @@ const stateBadge = (state) => badge(jobTones[state], state);
 function showJobs({ value, error }) {
   const { jobs = [], total = 0, tasks, silent } = value ?? {};
   const rows = jobs.map((j) => [
-    [h("b", link({ job: j.name }, j.name)), j.reason && h("div.reason", j.reason)],
+    [h("b", link({ job: j.name }, j.name)), j.team && h("span.faint", ` team ${j.team}`), j.reason && h("div.reason", j.reason)],
     stateBadge(j.state), j.kind, poolOf(j), progressOf(j)]);
   show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued${tasks.unknown ? `, ${whole(tasks.unknown)} unknown` : ""}`),
     warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so some jobs may be missing, and the state of the tasks there is unknown.`),
@@ -26,7 +26,7 @@ function jobDetail(name, chosen, { value: job, error } = {}) {
     t.state !== "unknown" && t.runs, t.exit_code, h("span.reason", t.reason)]);
   return [
     heading(name, stateBadge(job.state)),
-    factList([["Kind", job.kind], ["Pool", poolOf(job)], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
+    factList([["Kind", job.kind], job.team && ["Team", job.team], ["Pool", poolOf(job)], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
     h("div", h("p.command", h("code", (job.command ?? []).map(quoted).join(" "))), warning(error || job.reason)),
     h("div.tasks", table(["Task", "State", "Node", ">Runs", ">Exit", "Why"], rows),
       job.count > rows.length && nothing(`And ${plural(job.count - rows.length, "more task")}: see cellstone job status.`)),
