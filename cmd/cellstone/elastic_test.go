@@ -2,7 +2,10 @@
 
 package main
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestPreemptibleWorkGivesWay(t *testing.T) {
 	sh := newFleet(t, "--nodes=3", "--batch=1")
@@ -50,4 +53,25 @@ func TestTeamsKeepToTheirJobsPoolsAndQuotas(t *testing.T) {
 	search.awaitJob("index", object{"counts": object{"running": 3.0}})
 	search.ok("job", "logs", "index").says("private")
 	search.ok("job", "stop", "index")
+}
+
+func TestAReleaseWaitsAtItsCanaryAndCanBeRolledBack(t *testing.T) {
+	sh := newFleet(t, "--nodes=3", "--batch=1", "--node-flag=--trust-tasks")
+	release := func(sh shell, version int) reply {
+		const file = "{name: web, kind: service, count: 2, tables: {}, update: {canary: 1, surge: 1, settle: 0s}, command: [sleep, '100%d']}"
+		return sh.withStdin(fmt.Sprintf(file, version)).ok("job", "run", "-", "--wait")
+	}
+	token := sh.ok("token", "create", "deployer", "--role=jobs").object()["token"].(string)
+	first := release(sh.withEnv("CELLSTONE_TOKEN="+token, "CELLSTONE_ADDR="+sh.ok("endpoints").object()["grpc"].(string)), 1).object()["version"]
+	sh.run("job", "promote", "web").fails(3, "no_canary")
+	sh.run("job", "rollback", "web").fails(3, "no_earlier_version")
+
+	release(sh, 2).has(`{"phase": "paused", "counts": {"healthy": 3}, "tasks": [{"version": %q}, {"version": %[1]q}, {}]}`, first)
+	sh.ok("job", "rollback", "web", "--wait").has(`{"version": %q, "tasks": [{"runs": 1}, {"runs": 1}]}`, first)
+
+	third := release(sh, 3).object()["version"]
+	sh.ok("job", "promote", "web", "--wait").has(`{"tasks": [{"version": %q}, {"version": %[1]q}]}`, third)
+	sh.ok("job", "history", "web").has(`{"versions": [{"change": "created", "submitter": "deployer"}, {"change": "updated"}, {"change": "rolled_back"}, {"number": 4}]}`)
+	sh.ok("token", "revoke", "deployer")
+	sh.run("job", "rollback", "web").fails(3, "submitter_revoked")
 }

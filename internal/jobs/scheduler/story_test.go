@@ -157,6 +157,14 @@ func (s *story) ask(verb string, args []string) (err error) {
 		}
 	case "stop":
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), MethodStop, adminapi.JobRequest{Name: args[0]})
+	case MethodPromote, MethodRollBack:
+		_, err = call[struct{}](s.world, s.homeOf(args[0]), verb, adminapi.JobRequest{Name: args[0]})
+	case "history":
+		var status adminapi.JobStatus
+		status, err = s.status(args[0])
+		for _, v := range status.Versions {
+			s.printf("%d %s %.4s", v.Number, v.Change, v.Version)
+		}
 	case "scale":
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), MethodScale, adminapi.ScaleRequest{Name: args[0], Count: number(args[1])})
 	case "lookup":

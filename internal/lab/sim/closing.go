@@ -157,6 +157,9 @@ func (o *owners) unmet(j *order) error {
 	if j.Seen(status, err); err != nil {
 		return err
 	}
+	if status.Phase == adminapi.Paused {
+		o.command(o.home(j.Spec.Name), scheduler.MethodPromote, adminapi.JobRequest{Name: j.Spec.Name})
+	}
 	return j.Unmet(status)
 }
 

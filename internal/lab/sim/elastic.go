@@ -4,9 +4,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // RunElastic is RunJobs in a cell whose every idle slot is filled with preemptible work.
@@ -50,4 +52,14 @@ func (o *owners) startFilling() {
 	o.fill(pick(o.dice, 0, time.Second, 5*time.Second))
 	o.often(20*time.Second, func() { o.setQuota("search", o.IntN(4)) })
 	o.often(15*time.Second, func() { o.setPools(o.chance(0.8), o.chance(0.7)) })
+}
+
+// steer chooses how a service's next update goes, and may promote it or roll it back a little later.
+func (o *owners) steer(j *order) {
+	j.Spec.Update.Surge, j.Spec.Update.Canary = o.IntN(3), o.IntN(2)
+	o.after(o.around(500*ms, 10*time.Second), func() {
+		if o.running {
+			o.command(o.home(j.Spec.Name), pick(o.dice, scheduler.MethodPromote, scheduler.MethodRollBack), adminapi.JobRequest{Name: j.Spec.Name})
+		}
+	})
 }

@@ -182,6 +182,9 @@ func (o *owners) edit(j *order) {
 		o.command(o.home(j.Spec.Name), scheduler.MethodScale, adminapi.ScaleRequest{Name: j.Spec.Name, Count: o.IntN(3)})
 		return
 	}
+	if o.elastic {
+		o.steer(j)
+	}
 	j.requestID = o.name("request")
 	j.Change(jobcheck.Work{Writes: true, Version: o.serial})
 	o.submit(j)

@@ -168,10 +168,10 @@ func (l lines) decodeField(node *yaml.Node, field, key string, into reflect.Valu
 }
 
 // zeroStandsForDefault reports whether a field that is zero would be taken for one that was left out. A cpu or a memory
-// of zero does mean no limit, as it does elsewhere.
+// of zero does mean no limit, as it does elsewhere, and a field that is tagged so does mean zero.
 func zeroStandsForDefault(f reflect.StructField) bool {
 	plain := slices.Contains([]reflect.Type{
 		reflect.TypeFor[string](), reflect.TypeFor[int](), reflect.TypeFor[Duration](), reflect.TypeFor[Mode](),
 	}, f.Type)
-	return plain && strings.HasSuffix(f.Tag.Get("json"), ",omitempty")
+	return plain && strings.HasSuffix(f.Tag.Get("json"), ",omitempty") && f.Tag.Get("file") != "zero"
 }

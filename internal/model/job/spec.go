@@ -108,6 +108,12 @@ type Health struct {
 type Update struct {
 	Parallel int      `json:"parallel"` // How many may be unavailable at once.
 	Settle   Duration `json:"settle"`   // How long a new task is healthy before it counts.
+
+	// Surge is how many extra tasks start first. It takes the place of Parallel, and no task is then missing.
+	Surge int `json:"surge,omitempty" file:"zero"`
+
+	// Canary is how many tasks run the new version before the update waits to be promoted.
+	Canary int `json:"canary,omitempty" file:"zero"`
 }
 
 // Resources are what a task needs, or what a node has for tasks.

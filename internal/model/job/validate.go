@@ -23,6 +23,7 @@ const (
 	MaxGrace = time.Hour
 
 	maxPriority = 100
+	maxExtra    = 1000
 	maxFiles    = 64
 	maxPorts    = 16
 )
@@ -97,6 +98,8 @@ func (s Spec) Validate() error {
 		between("retries", s.Retries, 0, 1000),
 		between("update.parallel", s.Update.Parallel, 1, MaxCount),
 		between("update.settle", s.Update.Settle, 0, Duration(time.Hour)),
+		between("update.surge", s.Update.Surge, 0, maxExtra),
+		between("update.canary", s.Update.Canary, 0, maxExtra),
 		between("grace", s.Grace, 0, Duration(MaxGrace)),
 		require(len(encoded) <= MaxSize, "", "a job takes at most %v, and this one %v; fetch large inputs as files", Bytes(MaxSize), Bytes(len(encoded))),
 	)

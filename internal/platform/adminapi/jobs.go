@@ -12,12 +12,14 @@ import (
 
 // The methods about jobs.
 var (
-	MethodSubmitJob = Declare[SubmitRequest, Acceptance]("submit-job", NeedJobs).Begins("job run")
-	MethodJobStatus = Declare[JobRequest, JobStatus]("job-status", NeedJobs) // A spec may hold secrets.
-	MethodJobs      = Declare[JobsRequest, JobList]("jobs", NeedLook)
-	MethodStopJob   = Declare[JobRequest, None]("stop-job", NeedJobs).Begins("job stop")
-	MethodScaleJob  = Declare[ScaleRequest, None]("scale-job", NeedJobs).Begins("job scale")
-	MethodLookup    = Declare[LookupRequest, Lookup]("lookup", NeedKnown) // The one method that a task's own token may call.
+	MethodSubmitJob   = Declare[SubmitRequest, Acceptance]("submit-job", NeedJobs).Begins("job run")
+	MethodJobStatus   = Declare[JobRequest, JobStatus]("job-status", NeedJobs) // A spec may hold secrets.
+	MethodJobs        = Declare[JobsRequest, JobList]("jobs", NeedLook)
+	MethodStopJob     = Declare[JobRequest, None]("stop-job", NeedJobs).Begins("job stop")
+	MethodScaleJob    = Declare[ScaleRequest, None]("scale-job", NeedJobs).Begins("job scale")
+	MethodPromoteJob  = Declare[JobRequest, None]("promote-job", NeedJobs).Begins("job promote")
+	MethodRollBackJob = Declare[JobRequest, None]("rollback-job", NeedJobs).Begins("job rollback")
+	MethodLookup      = Declare[LookupRequest, Lookup]("lookup", NeedKnown) // The one method that a task's own token may call.
 )
 
 // The codes of refusals about jobs.
@@ -76,7 +78,28 @@ const (
 	JobCreated   = "created"
 	JobUpdated   = "updated"
 	JobUnchanged = "unchanged"
+
+	JobRolledBack = "rolled_back" // Only in a JobVersion.
 )
+
+// An UpdatePhase is how far a service's update has got. It is empty if none is under way.
+type UpdatePhase string
+
+// An update without canaries is Rolling from the start.
+const (
+	Canary  UpdatePhase = "canary" // Its canaries have yet to be healthy.
+	Paused  UpdatePhase = "paused" // They are, and it waits to be promoted.
+	Rolling UpdatePhase = "rolling"
+)
+
+// A JobVersion is a template that a job has had.
+type JobVersion struct {
+	Number    int       `json:"number"`
+	Version   string    `json:"version"` // Its digest, as in a TaskStatus.
+	Time      time.Time `json:"time"`
+	Submitter string    `json:"submitter,omitempty"`
+	Change    string    `json:"change"` // Created, updated or rolled back.
+}
 
 // SubmitJob returns once the job is accepted.
 func (c Client) SubmitJob(ctx context.Context, req SubmitRequest) (Acceptance, error) {
@@ -90,7 +113,7 @@ type JobSummary struct {
 	Pool      string     `json:"pool"`
 	Priority  int        `json:"priority"`
 	State     JobState   `json:"state"`
-	Count     int        `json:"count"`
+	Count     int        `json:"count"` // With the extra tasks of an update.
 	Counts    TaskCounts `json:"counts"`
 	Home      string     `json:"home"`
 	Submitted time.Time  `json:"submitted"`
@@ -137,7 +160,11 @@ type JobStatus struct {
 	Version  string   `json:"version"`            // The digest of Spec's template.
 	Updating bool     `json:"updating,omitempty"` // A rolling update has not finished.
 
-	RolledBack string `json:"rolled_back,omitempty"` // Why the last update was, if it was.
+	RolledBack   string `json:"rolled_back,omitempty"`    // Why the last update was, if its tasks kept failing.
+	RolledBackBy string `json:"rolled_back_by,omitempty"` // Who asked for that, otherwise.
+
+	Phase    UpdatePhase  `json:"phase,omitempty"`
+	Versions []JobVersion `json:"versions"` // The last few, the oldest first.
 
 	Submitter string          `json:"submitter,omitempty"` // The name of the token that submitted Spec.
 	Tables    job.TableAccess `json:"tables"`              // What the tasks that run Spec may read and write.

@@ -32,6 +32,8 @@ func (d *Server) jobRoutes() []adminapi.Route {
 		{Name: adminapi.MethodSubmitJob.Name, Handler: adminapi.Serve(d.submitJob)},
 		adminapi.MethodJobStatus.Serve(d.jobStatus),
 		adminapi.MethodJobs.Serve(d.jobs),
+		adminapi.MethodPromoteJob.Serve(d.steer(scheduler.MethodPromote)),
+		adminapi.MethodRollBackJob.Serve(d.steer(scheduler.MethodRollBack)),
 		adminapi.MethodQuotas.Serve(d.quotas),
 		adminapi.MethodLookup.Serve(d.Lookup),
 		adminapi.MethodStopJob.Serve(func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
@@ -43,6 +45,14 @@ func (d *Server) jobRoutes() []adminapi.Route {
 			scaling := scheduler.Scaling{ScaleRequest: req, Caller: caller.Tables(), Scope: caller.Scope(), Revocations: d.cfg.Revocations(req.Name)}
 			return nil, d.changeJob(ctx, req.Name, scheduler.MethodScale, &scaling, &scaling.If)
 		}),
+	}
+}
+
+func (d *Server) steer(method string) func(context.Context, adminapi.JobRequest) (adminapi.None, error) {
+	return func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
+		caller := access.From(ctx)
+		steering := scheduler.Steering{JobRequest: req, By: caller.Name, Caller: caller.Tables(), Scope: caller.Scope(), Revocations: d.cfg.Revocations(req.Name)}
+		return nil, d.changeJob(ctx, req.Name, method, &steering, &steering.If)
 	}
 }
 

@@ -22,7 +22,8 @@ import (
 func (a *app) jobCommand() *cobra.Command {
 	return noun("job", "Run batch jobs and services",
 		a.runJobCommand(), a.jobStatusCommand(), a.listJobsCommand(), a.logsCommand(),
-		a.waitJobCommand(), a.stopJobCommand(), a.scaleJobCommand(), a.lookupCommand())
+		a.waitJobCommand(), a.stopJobCommand(), a.scaleJobCommand(), a.lookupCommand(),
+		promoteJobCommand(a), rollBackJobCommand(a), jobHistoryCommand(a))
 }
 
 // askJobs makes a call that is safe to repeat until it has a definite answer, or
@@ -177,7 +178,7 @@ func (a *app) runJob(ctx context.Context, req adminapi.SubmitRequest, wait bool)
 	}
 	if wait {
 		a.progress(describeAcceptance(accepted))
-		return afterChange("the job is accepted", a.waitForJob(ctx, accepted.Name))
+		return afterChange("the job is accepted", a.waitForJob(ctx, accepted.Name, true))
 	}
 	return a.say(accepted, "%s", describeAcceptance(accepted))
 }

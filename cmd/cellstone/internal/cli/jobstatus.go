@@ -84,6 +84,9 @@ func jobHeadline(s adminapi.JobStatus) string {
 	if s.Counts.Preemptions > 0 {
 		line += fmt.Sprintf(" Its tasks have given way %s.", count(s.Counts.Preemptions, "time"))
 	}
+	if s.RolledBackBy != "" {
+		line += fmt.Sprintf("\nThe last update was rolled back by %s.", s.RolledBackBy)
+	}
 	for _, reason := range []string{s.RolledBack, s.Reason} {
 		if reason != "" {
 			line += "\n" + sentence(reason)
@@ -199,20 +202,23 @@ func (a *app) waitJobCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "wait NAME", Short: "Wait until a batch job has ended, or a service is up to date and healthy", Args: cobra.ExactArgs(1),
 		Long: `Wait until a batch job has ended, or a service is up to date and all its tasks are healthy.
+It also returns once an update's canaries are healthy, and wait to be promoted.
 
-It exits 1 if the job failed or was stopped, or if its update was rolled back.
+It exits 1 if the job failed or was stopped, or if its update was rolled back for failing.
 It exits 4 if --timeout passes first. By default it waits for ever.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return cannot("wait for job "+brief(args[0]), a.waitForJob(cmd.Context(), args[0]))
+			return cannot("wait for job "+brief(args[0]), a.waitForJob(cmd.Context(), args[0], false))
 		},
 	}
 }
 
-func (a *app) waitForJob(ctx context.Context, name string) error {
+// waitForJob fails an update of the caller's own if somebody else has rolled it back.
+func (a *app) waitForJob(ctx context.Context, name string, ownUpdate bool) error {
 	ctx, cancel := a.within(ctx, 100*365*24*time.Hour)
 	defer cancel()
 	status, err := a.followJob(ctx, name, func(s adminapi.JobStatus) bool {
-		return s.State.Ended() || s.RolledBack != "" || s.Kind == job.Service && !s.Updating && s.Counts.Healthy == s.Count
+		return s.State.Ended() || s.RolledBack != "" || ownUpdate && s.RolledBackBy != "" || s.Phase == adminapi.Paused ||
+			s.Kind == job.Service && !s.Updating && s.Counts.Healthy == s.Count
 	})
 	if err == nil && a.json && status.Next != 0 {
 		status, err = a.jobStatus(ctx, name, true)
@@ -224,6 +230,8 @@ func (a *app) waitForJob(ctx context.Context, name string) error {
 		err = fail(exitFailed, "job_"+string(status.State), "%s", status.Reason).advise("`cellstone job logs %s` shows what it wrote.", name)
 	} else if status.RolledBack != "" {
 		err = fail(exitFailed, "rolled_back", "%s", status.RolledBack).advise("`cellstone job logs %s` shows what it wrote.", name)
+	} else if ownUpdate && status.RolledBackBy != "" {
+		err = fail(exitFailed, "rolled_back", "the update was rolled back by %s", status.RolledBackBy)
 	}
 	return errors.Join(err, a.say(status, "%s", jobHeadline(status)))
 }

@@ -56,6 +56,9 @@ func (p *part) weigh() {
 	for _, v := range p.versions {
 		held += v.weight
 	}
+	if p.Fallback != nil {
+		held += weightOf(&p.Fallback.Template)
+	}
 	p.shard.held += held - p.held
 	p.held = held
 }

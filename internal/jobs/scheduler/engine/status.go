@@ -14,7 +14,7 @@ import (
 const PageSize = 1000
 
 func (p *part) page(from int) []*task {
-	end := min(from+PageSize, p.Spec.Count, len(p.tasks))
+	end := min(from+PageSize, p.size(), len(p.tasks))
 	return p.tasks[min(max(from, 0), max(end, 0)):max(end, 0)]
 }
 
@@ -126,11 +126,12 @@ func (d *Shard) Status(req adminapi.JobRequest, others []Account, reach Reach) (
 	s = adminapi.JobStatus{
 		JobSummary: a.Total(reach), Spec: p.Spec, Version: p.versions[0].digest, Updating: len(p.Older) > 0,
 		Tasks: p.fillIn(req.From, &a, reach), Silent: reach.Silent, RolledBack: p.RolledBack,
+		RolledBackBy: p.RolledBackBy, Phase: p.phase(), Versions: p.describeHistory(),
 	}
 	s.Submitter, s.ByAdmin = p.Spec.Delegation.Submitter, p.Spec.Delegation.Admin
 	s.Tables = p.Spec.Delegation.Tables
 	s.Spec.Delegation = job.Delegation{} // The spec can then be submitted again as it is.
-	if next := req.From + PageSize; next < p.Spec.Count && p.Final == nil {
+	if next := req.From + PageSize; next < p.size() && p.Final == nil {
 		s.Next = next
 	}
 	if len(a.Nodes) < maxNodes {
@@ -185,6 +186,9 @@ func (p *part) reason(tasks []adminapi.TaskStatus) string {
 		return "stopping: " + p.Reason + "; " + p.shard.explainWait()
 	case stopping:
 		return "stopping: " + p.Reason
+	}
+	if p.phase() == adminapi.Paused {
+		return "its canaries are healthy, and the update waits for `cellstone job promote` or `cellstone job rollback`"
 	}
 	if t, found := p.awaitedByUpdate(tasks); found {
 		return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, fmt.Sprint("it has yet to be healthy for ", p.Spec.Update.Settle)))

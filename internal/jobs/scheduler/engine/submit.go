@@ -69,7 +69,7 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	if _, repeated := p.firstAnswer(req); repeated {
 		return true
 	}
-	if p.Outcome == "" && (p.RolledBack != "" || p.FileCount != nil && !p.keepsCount(spec)) {
+	if p.Outcome == "" && (p.RolledBack != "" || p.RolledBackBy != "" || p.FileCount != nil && !p.keepsCount(spec)) {
 		return false // Whatever the file has, it ends those.
 	}
 	if p.keepsCount(spec) {
@@ -142,18 +142,29 @@ func (d *Shard) Stop(name string) error {
 	return err
 }
 
-// Scale sets the number of a service's tasks.
-func (d *Shard) Scale(name string, count int) error {
+// runningService returns the head of a service that is to be scaled, say.
+func (d *Shard) runningService(name, changed string) (*part, error) {
 	p, err := d.head(name)
 	switch {
 	case err != nil:
-		return err
-	case count < 0 || count > job.MaxCount:
-		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a service has 0 to %d tasks, not %d", job.MaxCount, count)
+		return nil, err
 	case p.Spec.Kind != job.Service:
-		return adminapi.Errorf(adminapi.Invalid, "not_a_service", "%s is a batch job, and only a service can be scaled", name)
+		return nil, adminapi.Errorf(adminapi.Invalid, "not_a_service", "%s is a batch job, and only a service can be %s", name, changed)
 	case p.Outcome != "":
-		return adminapi.Errorf(adminapi.Refused, "job_ended", "%s has been stopped", name).Advise("`cellstone job run` starts it again.")
+		return nil, adminapi.Errorf(adminapi.Refused, "job_ended", "%s has been stopped", name).Advise("`cellstone job run` starts it again.")
+	}
+	return p, nil
+}
+
+// Scale sets the number of a service's tasks.
+func (d *Shard) Scale(name string, count int) error {
+	if count < 0 || count > job.MaxCount {
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a service has 0 to %d tasks, not %d", job.MaxCount, count)
+	}
+	p, err := d.runningService(name, "scaled")
+	switch {
+	case err != nil:
+		return err
 	case p.Spec.Count == count:
 		return nil
 	}

@@ -91,7 +91,7 @@ type task struct {
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }
 func (t *task) board() *Board  { return t.part.shard.board }
 func (t *task) here() bool     { return t.In == t.part.place() }
-func (t *task) wanted() bool   { return t.part.Outcome == "" && t.index < t.part.Spec.Count }
+func (t *task) wanted() bool   { return t.part.Outcome == "" && t.index < t.part.size() }
 func (t *task) saved() bool    { return t.changed <= t.part.shard.saved }
 
 func (t Task) over() bool { return t.State.ended() && t.In == 0 }
@@ -142,7 +142,9 @@ func (t *task) reconcile() {
 		t.become(stopped)
 		t.reconcile()
 	case t.State == stopped && t.wanted(): // Its service has grown again.
-		t.become(queued)
+		next := t.Task
+		next.State, next.FailedStarts = queued, 0
+		t.set(next)
 		t.reconcile()
 	case t.State == queued:
 		t.enqueue()
