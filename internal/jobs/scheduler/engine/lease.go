@@ -198,6 +198,8 @@ func (b *Board) review(l *lease) {
 		b.giveNotice(l, "its service is being updated", grace)
 	case n.draining && spec.Kind == job.Service:
 		b.giveNotice(l, n.name+" is draining", grace)
+	case t.misplaced():
+		b.giveNotice(l, "its service is being spread to "+t.part.Move.Cell, grace)
 	}
 }
 

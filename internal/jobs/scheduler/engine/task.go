@@ -146,6 +146,8 @@ func (t *task) reconcile() {
 		next.State, next.FailedStarts = queued, 0
 		t.set(next)
 		t.reconcile()
+	case t.State == queued && t.misplaced():
+		t.move()
 	case t.State == queued:
 		t.enqueue()
 	case !t.part.isHead():

@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+const spreadEvery = 10 * time.Second
+
+// keepSpreading evens out the services that are spread over cells. See engine/spread.go.
+func (s *Scheduler) keepSpreading(t *actor.Task) {
+	for {
+		t.Sleep(spreadEvery)
+		for _, f := range s.files() {
+			for _, name := range f.Spreading() {
+				var all []adminapi.TaskStatus
+				s.survey(t, f, name, func(tasks []adminapi.TaskStatus) bool { all = tasks; return false })
+				s.spread(t, f, name, all)
+			}
+		}
+	}
+}
+
+// spread moves a task only to free room.
+func (s *Scheduler) spread(t *actor.Task, f *file, name string, tasks []adminapi.TaskStatus) {
+	spec, _ := f.Spec(name)
+	cells := slices.DeleteFunc(s.cellsIn(spec.Region), func(c string) bool { return s.shardRoutes.Into(c, f.ID) == 0 })
+	moving, cells := f.Uneven(name, tasks, cells)
+	for _, c := range cells {
+		rooms, err := s.askRooms(t, c, []engine.Want{{Demand: engine.DemandOf(spec), Count: 1}}, patience)
+		if s.board(t); f.lost || err == nil && hasRoom(rooms) && f.Move(name, moving, c, s.shardRoutes) {
+			return
+		}
+	}
+}
