@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +18,10 @@ type IOLimits struct {
 // WithIO returns the node's own group as one whose children can have IOLimits, or says why they cannot.
 func (g Group) WithIO() (Group, error) {
 	if g.Unified != "" {
-		return g, write(g.Unified, "cgroup.subtree_control", "+io")
+		if !slices.Contains(read(g.Unified, "cgroup.controllers"), "io") {
+			return g, fmt.Errorf("%s lacks the io controller", g.Unified)
+		}
+		return g, nil
 	}
 	groups, _ := os.ReadFile("/proc/self/cgroup")
 	mounts, _ := os.ReadFile("/proc/self/mountinfo")
@@ -54,6 +58,7 @@ func (g Group) limitIO(l IOLimits) error {
 	}
 	bytes, ops := fmt.Sprint(l.Disk, " ", l.BytesPerSecond), fmt.Sprint(l.Disk, " ", l.OpsPerSecond)
 	return errors.Join(
+		write(g.Child("..").Unified, "cgroup.subtree_control", "+io"), // Only now, since the node's unit must turn it off again.
 		write(g.Unified, "io.max", fmt.Sprintf("%s rbps=%d wbps=%[2]d riops=%d wiops=%[3]d", l.Disk, l.BytesPerSecond, l.OpsPerSecond)),
 		write(g.IO, "blkio.throttle.read_bps_device", bytes), write(g.IO, "blkio.throttle.write_bps_device", bytes),
 		write(g.IO, "blkio.throttle.read_iops_device", ops), write(g.IO, "blkio.throttle.write_iops_device", ops))

@@ -57,7 +57,7 @@ func (p *part) weigh() {
 		held += v.weight
 	}
 	if p.Fallback != nil {
-		held += weightOf(&p.Fallback.Template)
+		held += p.Fallback.Weight
 	}
 	p.shard.held += held - p.held
 	p.held = held

@@ -36,7 +36,7 @@ func (p *part) historyOf(j Job) []historyEntry {
 	if len(p.History) > 0 {
 		return slices.Clone(p.History)
 	}
-	return []historyEntry{{1, j.Spec.Digest(), j.Submitted, j.Spec.Delegation.Submitter, j.Change}}
+	return []historyEntry{{1, j.Spec.Digest(), j.Submitted, j.Spec.Delegation.Submitter, adminapi.JobCreated}}
 }
 
 func (p *part) describeHistory() (versions []adminapi.JobVersion) {

@@ -63,6 +63,7 @@ func (p *pass) serve(l *line) (offered bool) {
 	switch {
 	case !b.inRegion(l.Demand):
 		stuck = !l.resting
+		l.noteShortage(b.now)
 	case l.overQuota:
 	case l.resting, l.adopted && b.adoptions < 1 && !p.isUnmet(l): // Its tasks wait for a timer.
 		keep(p.room.openTo(l.Demand, l.rerun), l.Demand, len(l.tasks))
@@ -88,9 +89,7 @@ func (p *pass) place(l *line) (offered, stuck bool) {
 	var preemption *plan
 	c := p.freeRoomFor(l)
 	if c == nil {
-		if !l.short {
-			l.short, l.shortSince = true, b.now
-		}
+		l.noteShortage(b.now)
 		preemption = p.planner.choose(l)
 	}
 	switch {

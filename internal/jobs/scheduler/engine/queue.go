@@ -89,6 +89,12 @@ type line struct {
 	shortSince time.Duration
 }
 
+func (l *line) noteShortage(now time.Duration) {
+	if !l.short {
+		l.short, l.shortSince = true, now
+	}
+}
+
 func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
 
 func (q queue) add(t *task, resting bool) {

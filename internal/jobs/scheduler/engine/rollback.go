@@ -36,6 +36,7 @@ func (p *part) rollBackIfFailing(replacing []adminapi.TaskStatus) (begun bool) {
 type fallback struct {
 	From     string       `json:"from"` // The digest of that update. A head that has been restored may since have heard of another.
 	Template job.Template `json:"template"`
+	Weight   int          `json:"weight,omitempty"` // See weightOf.
 }
 
 // RollBack undoes a service's last update, whether or not that has finished. The old version runs with the rights that it

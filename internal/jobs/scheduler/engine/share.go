@@ -62,7 +62,7 @@ func (b *Board) Wants(to string, routes Routes) []Want {
 	var ready, delayed []Want
 	for _, l := range b.queue.inOrder() {
 		if l.stuck {
-			count, preempts := l.readyFor(to, routes), !b.inRegion(l.Demand) || l.short && b.now >= b.preemptsFrom(l)
+			count, preempts := l.readyFor(to, routes), l.short && b.now >= b.preemptsFrom(l)
 			ready = append(ready, Want{Demand: l.Demand, Count: count, Ready: true, Rerun: l.rerun, Preempts: preempts})
 			delayed = append(delayed, Want{Demand: l.Demand, Count: len(l.tasks) - count, Rerun: l.rerun, Preempts: preempts})
 		}

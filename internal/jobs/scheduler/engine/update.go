@@ -93,7 +93,8 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 	j.Spec, j.RequestID, j.Change, j.RolledBack, j.RolledBackBy = spec, req.RequestID, adminapi.JobUpdated, "", ""
 	before := p.Job
 	if digest := spec.Digest(); digest != p.versions[0].digest {
-		p.Fallback = &fallback{From: digest, Template: *p.versions[len(p.versions)-1].Template}
+		last := p.versions[len(p.versions)-1]
+		p.Fallback = &fallback{From: digest, Template: *last.Template, Weight: last.weight}
 	}
 	p.revise(j)
 	p.noteVersion(before, adminapi.JobUpdated)
