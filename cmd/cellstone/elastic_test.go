@@ -75,3 +75,15 @@ func TestAReleaseWaitsAtItsCanaryAndCanBeRolledBack(t *testing.T) {
 	sh.ok("token", "revoke", "deployer")
 	sh.run("job", "rollback", "web").fails(3, "submitter_revoked")
 }
+
+func TestABusyServiceGrows(t *testing.T) {
+	sh := newFleet(t, "--nodes=3", "--batch=1")
+	const file = "name: spin\nkind: service\ncpu: 0.05\ncommand: 'while :; do :; done'\nscale: {min: 1, max: 3, cpu: %s}\n"
+	sh.withStdin(fmt.Sprintf(file, "0.6")).run("job", "run", "-").fails(2, "bad_job").says("line 5")
+	sh.withStdin(fmt.Sprintf(file, "10%")).ok("job", "run", "-")
+	sh.awaitJob("spin", object{"counts": object{"healthy": 3.0}})
+	sh.ok("job", "stop", "spin")
+
+	sh.run("loan", "create", "sale", "--cpu=5", "--for=1h").fails(3, "not_enough_nodes")
+	sh.ok("loan", "create", "sale", "--cpu=3", "--for=1h", "--wait").has(`{"state": "active", "cpu": 3, "lent_cpu": 4, "lent": 1}`)
+}

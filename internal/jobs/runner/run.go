@@ -47,7 +47,9 @@ type run struct {
 	// files have been deleted.
 	fetched atomic.Int64
 
-	writes writeMeter // Only Runner.confinementEvictions uses it.
+	writes  writeMeter   // Only Runner.confinementEvictions uses it.
+	samples [2]cpuSample // Only Runner.measureLoads uses them.
+	metered atomic.Bool
 
 	mu       sync.Mutex
 	terms    supervisor.Terms // Until is zero while only an adopted supervisor knows it.
@@ -114,6 +116,7 @@ func (r *run) renew(lease job.Lease) {
 	}
 	r.amend(terms)
 	r.setAssigned(true)
+	r.metered.Store(lease.Meter)
 	if lease.Until != 0 { // Otherwise no scheduler has spoken of it.
 		r.setGrace(lease.Grace)
 	}

@@ -77,6 +77,7 @@ func Open(config Config) (*Runner, error) {
 		r.running.Go(func() { r.evictWhenNeeded(r.ctx, r.confinementEvictions) })
 	}
 	r.running.Go(func() { every(r.ctx, time.Second, r.collect) })
+	r.running.Go(func() { every(r.ctx, time.Second, r.measureLoads) })
 	go every(r.ctx, time.Second, r.site.probeDisk) // Close does not wait for it, because it may hang.
 	return r, nil
 }

@@ -39,6 +39,7 @@ type run struct {
 	needs   time.Duration // To exit after notice.
 	noticed bool
 	listed  bool
+	metered bool
 }
 
 func (s *site) addMachine(name, domain string) {
@@ -95,9 +96,23 @@ func (m *machine) OnNews(func())        {}
 
 func (m *machine) Reports() (reports []job.Report) {
 	for _, r := range m.running {
+		if r.metered && r.Healthy {
+			r.Load = m.shareOfLoad(r.Task.Job)
+		}
 		reports = append(reports, r.Report)
 	}
 	return reports
+}
+
+// shareOfLoad is for a task of half a core.
+func (w *world) shareOfLoad(name string) job.CPU {
+	serving := 0
+	for id, runs := range w.runs {
+		if id.Job == name && runs[len(runs)-1].Healthy {
+			serving++
+		}
+	}
+	return min(max(w.load/job.CPU(max(serving, 1)), 1), job.Core/2)
 }
 
 func (m *machine) Assign(leases []job.Lease) {
@@ -106,6 +121,7 @@ func (m *machine) Assign(leases []job.Lease) {
 	}
 	for _, l := range leases {
 		r := m.runOf(l)
+		r.metered = l.Meter
 		if r.listed, r.until = true, max(r.until, l.Until); l.Stop && !r.noticed {
 			r.noticed, r.Healthy = true, false
 			m.after(min(l.Grace, cmp.Or(r.needs, 300*time.Millisecond)), r.stop)

@@ -17,9 +17,7 @@ func (s *Scheduler) keepSpreading(t *actor.Task) {
 		t.Sleep(spreadEvery)
 		for _, f := range s.files() {
 			for _, name := range f.Spreading() {
-				var all []adminapi.TaskStatus
-				s.survey(t, f, name, func(tasks []adminapi.TaskStatus) bool { all = tasks; return false })
-				s.spread(t, f, name, all)
+				s.spread(t, f, name, s.allTasks(t, f, name))
 			}
 		}
 	}

@@ -139,6 +139,8 @@ func (s *story) step(verb string, args []string) {
 		s.pass(duration(args[0]))
 	case verb == "open", verb == "close":
 		s.setPool(args[0], verb == "open")
+	case verb == "load":
+		s.load.Set(args[0])
 	case verb == "turn-clocks":
 		s.wall = s.wall.Add(duration(args[0]))
 	default:
@@ -159,6 +161,10 @@ func (s *story) ask(verb string, args []string) (err error) {
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), MethodStop, adminapi.JobRequest{Name: args[0]})
 	case MethodPromote, MethodRollBack:
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), verb, adminapi.JobRequest{Name: args[0]})
+	case "count":
+		var status adminapi.JobStatus
+		status, err = s.status(args[0])
+		s.printf("%s: %d of %d healthy", status.Name, status.Counts.Healthy, status.Count)
 	case "history":
 		var status adminapi.JobStatus
 		status, err = s.status(args[0])

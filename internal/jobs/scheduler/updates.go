@@ -35,6 +35,12 @@ func (s *Scheduler) survey(t *actor.Task, f *file, name string, enough func([]ad
 	}
 }
 
+// allTasks has only the first few, if an answer is missing.
+func (s *Scheduler) allTasks(t *actor.Task, f *file, name string) (all []adminapi.TaskStatus) {
+	s.survey(t, f, name, func(tasks []adminapi.TaskStatus) bool { all = tasks; return false })
+	return all
+}
+
 // A Steering is a request to promote an update or to roll it back, as the node that checked the caller's token passes it on.
 type Steering struct {
 	adminapi.JobRequest

@@ -28,6 +28,7 @@ func Parse(text []byte) (Spec, error) {
 	if err == nil {
 		spec.completeDestinations()
 		err = spec.Validate()
+		spec.Count = spec.Scale.Clamp(spec.Count)
 	}
 	if bad, ok := errors.AsType[*FieldError](err); ok {
 		bad.Line = lines.of(bad.Field)

@@ -48,6 +48,7 @@ type Order struct {
 	Forget bool `json:"forget,omitempty"`
 
 	Left  time.Duration `json:"left_ns,omitempty"` // From when the node asked.
+	Meter bool          `json:"meter,omitempty"`
 	Stop  bool          `json:"stop,omitempty"`
 	Grace time.Duration `json:"grace_ns,omitempty"`
 

@@ -51,6 +51,7 @@ type Spec struct {
 	// Losing its node is not a failure.
 	Retries int `json:"retries"`
 
+	Scale  *Scale   `json:"scale,omitempty"` // Count is then only where a new service starts.
 	Update Update   `json:"update"`
 	Grace  Duration `json:"grace"` // From SIGTERM to SIGKILL.
 }

@@ -102,6 +102,8 @@ type Assignment struct {
 	Class Class         `json:"class,omitempty"`
 	Token func() string `json:"-"`
 
+	Meter bool `json:"meter,omitempty"` // It asks for Report.Load.
+
 	// Stop gives notice: SIGTERM, and SIGKILL once Grace has passed. The lease must
 	// be renewed meanwhile. Notice cannot be taken back, but can be shortened.
 	Stop  bool          `json:"stop,omitempty"`
@@ -145,6 +147,8 @@ type Report struct {
 	PID     int            `json:"pid,omitempty"`
 	Ports   map[string]int `json:"ports,omitempty"`
 	Healthy bool           `json:"healthy,omitempty"` // Running, not under notice, and passing its check if it has one.
+
+	Load CPU `json:"load,omitempty"` // The CPU that it has used lately. Zero unless that has been measured.
 
 	Outcome  Outcome `json:"outcome,omitempty"`
 	ExitCode int     `json:"exit_code,omitempty"` // 128 plus the signal if one ended it, and -1 if it is unknown or never ran.

@@ -247,6 +247,7 @@ type TaskStatus struct {
 	PID        int               `json:"pid,omitempty"`
 	Healthy    bool              `json:"healthy,omitempty"`
 	HealthyFor Millis            `json:"healthy_for_ms,omitempty"`
+	Load       job.CPU           `json:"load,omitempty"`  // The CPU that it has used lately, if its service scales by that.
 	Addrs      map[string]string `json:"addrs,omitempty"` // By the name of the port.
 
 	// FailedStarts counts the runs of Version in a row that failed before they had settled. LastFailure says why one did.

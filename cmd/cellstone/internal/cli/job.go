@@ -174,7 +174,7 @@ func (a *app) runJob(ctx context.Context, req adminapi.SubmitRequest, wait bool)
 		return err
 	}
 	if accepted.ScaledTo != nil {
-		a.progress(fmt.Sprintf("The file's count has not changed, so the job keeps the %s that `job scale` set.", count(*accepted.ScaledTo, "task")))
+		a.progress(fmt.Sprintf("The file's count has not changed, so the job keeps the %s that it was scaled to.", count(*accepted.ScaledTo, "task")))
 	}
 	if wait {
 		a.progress(describeAcceptance(accepted))

@@ -145,7 +145,7 @@ func (b *Board) Orders(v *Visit) job.Orders {
 }
 
 func (l *lease) order(left time.Duration) job.Order {
-	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace}
+	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace, Meter: l.task.part.Spec.Scale != nil}
 	if !order.Stop { // The node needs it if the task fails its health checks.
 		order.Grace = time.Duration(l.task.part.Spec.Grace)
 	}

@@ -63,7 +63,7 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 	}
 	switch {
 	case l.healthy():
-		s.Healthy, s.HealthyFor = true, adminapi.MillisOf(now-l.healthyAt)
+		s.Healthy, s.HealthyFor, s.Load = true, adminapi.MillisOf(now-l.healthyAt), l.report.Load
 	case now-n.heard >= SilentAfter:
 		s.Reason = fmt.Sprintf("%s is silent; the task is queued again in %v", n.name, (l.renewed + job.LeaseWait - now).Round(time.Second))
 	case l.notice != "":

@@ -165,6 +165,9 @@ func (d *Shard) Scale(name string, count int) error {
 	switch {
 	case err != nil:
 		return err
+	case p.Spec.Scale.Clamp(count) != count:
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "%s scales by its load, from %d to %d tasks", name, p.Spec.Scale.Min, p.Spec.Scale.Max).
+			Advise("Change `scale` in its file.")
 	case p.Spec.Count == count:
 		return nil
 	}

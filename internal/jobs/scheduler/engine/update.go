@@ -76,7 +76,7 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 			Advise("Run it under another name, and then stop %s.", spec.Name)
 	}
 	if j.keepsCount(spec) {
-		spec.Count = j.Spec.Count
+		spec.Count = spec.Scale.Clamp(j.Spec.Count)
 	} else {
 		j.FileCount = nil
 	}
@@ -105,8 +105,10 @@ func tooManyUpdates(name string) error {
 	return adminapi.Errorf(adminapi.Refused, "too_many_updates", "%s is running %d versions already", name, maxStages)
 }
 
-// keepsCount reports whether a file leaves in force the count that a scaling has set.
-func (j Job) keepsCount(file job.Spec) bool { return j.FileCount != nil && *j.FileCount == file.Count }
+// keepsCount reports whether a file leaves in force the count that a scaling, or the load, has set.
+func (j Job) keepsCount(file job.Spec) bool {
+	return file.Scale != nil || j.FileCount != nil && *j.FileCount == file.Count
+}
 
 // beginUpdate gives the job a new spec. Its tasks go on with the templates that they have, until Roll reaches them.
 func (j *Job) beginUpdate(spec job.Spec, canaries bool) {
