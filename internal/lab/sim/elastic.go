@@ -57,6 +57,7 @@ func (o *owners) startFilling() {
 // steer chooses how a service's next update goes, and may promote it or roll it back a little later.
 func (o *owners) steer(j *order) {
 	j.Spec.Update.Surge, j.Spec.Update.Canary = o.IntN(3), o.IntN(2)
+	j.Spec.Scale = pick(o.dice, nil, nil, &job.Scale{Min: 1, Max: 2, CPU: 50})
 	o.after(o.around(500*ms, 10*time.Second), func() {
 		if o.running {
 			o.command(o.home(j.Spec.Name), pick(o.dice, scheduler.MethodPromote, scheduler.MethodRollBack), adminapi.JobRequest{Name: j.Spec.Name})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 func TestElasticSeeds(t *testing.T) {
@@ -38,7 +39,7 @@ func (o *owners) dismissFiller() {
 }
 
 func TestStoryALostCheckoutTaskRunsAgainThoughEveryPoolIsFullAndItsSchedulerDiesInMidPreemption(t *testing.T) {
-	tellOfJobs(t, 3, func(sh *shift) {
+	tellOfJobs(t, 5, func(sh *shift) {
 		o := sh.owners
 		shop := o.serve(cell.PoolCheckout, 1)
 		o.fillUp(sh.service.Spec.Count + 1)
@@ -60,7 +61,7 @@ func TestStoryCheckoutGrowsOverAFullFleetThoughItsCellFailsInMidPreemption(t *te
 		o := sc.owners
 		o.fillUp(0)
 		began := sc.now
-		o.expectReruns(o.place(o.plainService(cell.PoolCheckout, 10)), began) // No one cell has room for it.
+		o.expectReruns(o.place(o.plainService(cell.PoolCheckout, 7)), began) // No one cell has room for it.
 
 		more := o.place(o.plainService(cell.PoolCheckout, 2))
 		sc.until(rerunLimit, func() bool { return more.Accepted && (o.stopping() > 0 || len(more.Running()) > 0) })
@@ -101,5 +102,29 @@ func TestStoryATeamStaysWithinItsQuotaInAllCellsThoughSchedulersDie(t *testing.T
 		for _, j := range jobs {
 			o.await("running "+j.Spec.Name, func() error { return o.unmet(j) })
 		}
+	})
+}
+
+func TestStoryAnUpdateWithASurgeKeepsAllTasksInServiceThoughItsSchedulerDies(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		o := sc.owners
+		service.Spec.Spread, service.Spec.Update.Surge = job.List[job.Spread]{job.OverCells}, 1+sc.IntN(2)
+		j := o.place(service)
+		o.await("starting a service", func() error { return o.unmet(j) })
+		old := j.Running()
+		j.requestID = o.name("request")
+		j.Change(jobcheck.Work{Writes: true, Version: 2})
+		o.submit(j)
+		sc.after(sc.between(time.Second, 15*time.Second), func() {
+			leader := sc.home.cellLeader()
+			leader.kill()
+			leader.start()
+		})
+		sc.until(80*time.Second, func() bool {
+			serving := slices.DeleteFunc(j.Running(), func(in *jobcheck.Instance) bool { return in.Noticed })
+			sc.must(len(serving) >= j.Spec.Count, "only these serve: %v", serving)
+			return false
+		})
+		sc.must(len(j.Running()) == j.Spec.Count && !slices.Contains(j.Running(), old[0]), "the update has not ended: %v", j.Running())
 	})
 }

@@ -196,6 +196,9 @@ func (o *owners) borrow() {
 		Name: name, ID: name, From: cell.PoolBatch, To: cell.PoolCheckout, Nodes: 1 + o.IntN(len(o.cells())+1),
 		For: adminapi.MillisOf(pick(o.dice, 8*time.Second, time.Hour)), Grace: adminapi.MillisOf(pick(o.dice, 0, 2*time.Second, 10*time.Second)),
 	}
+	if o.elastic && o.chance(0.5) {
+		req.CPU, req.Nodes = job.CPU(req.Nodes*jobcheck.Slots)*job.Core, 0
+	}
 	o.keptLoans[name] = req.For.Duration() == time.Hour
 	o.requestLoan(req)
 	o.after(o.around(500*ms, 40*time.Second), func() {
