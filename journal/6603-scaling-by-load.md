@@ -12,5 +12,3 @@ A loan of cores is a loan of nodes whose number the broker raises until the core
 
 - A loan of cores never gives a node back early, even if a larger replacement has made it needless.
 - The growth to ten times is shown with made-up loads. On real processes only a growth from 1 to 3 tasks is tested.
-- **Not begun:** schedules, time limits and dependencies, and several addresses and the authority's certificate for tasks. The bugs grants-2, review-1780 and review-2320 are still open.
-  A lead for schedules: let each run reuse the job's name and row, as `--again` does, so that accepting it is one write with the time of the last run. Its tasks must then wait for the standby's seal.

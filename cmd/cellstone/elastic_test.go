@@ -87,3 +87,16 @@ func TestABusyServiceGrows(t *testing.T) {
 	sh.run("loan", "create", "sale", "--cpu=5", "--for=1h").fails(3, "not_enough_nodes")
 	sh.ok("loan", "create", "sale", "--cpu=3", "--for=1h", "--wait").has(`{"state": "active", "cpu": 3, "lent_cpu": 4, "lent": 1}`)
 }
+
+func TestJobsHaveTimesAndWaitForOthers(t *testing.T) {
+	sh := newFleet(t, "--nodes=3", "--batch=1")
+	sh.run("job", "run", "--name=a", "--schedule=0 2 * * *", "--zone=Mars", "--", "true").fails(2, "bad_job")
+	sh.run("job", "run", "--name=a", "--after=nothing", "--", "true").fails(2, "bad_job")
+	sh.ok("job", "run", "--name=yearly", "--schedule=@yearly", "--zone=Asia/Tokyo", "--", "true")
+	sh.ok("job", "status", "yearly").has(`{"state": "queued", "runs": []}`).says("-12-31T15:00:00Z")
+
+	sh.ok("job", "run", "--name=first", "--", "sleep", "1")
+	sh.ok("job", "run", "--name=second", "--after=first", "--time-limit=1s", "--", "sleep", "1000")
+	sh.run("job", "run", "--name=third", "--after=second", "--wait", "--", "true").exits(1).says("it waited for job second, which has failed")
+	sh.ok("job", "status", "second").says("time limit")
+}

@@ -171,6 +171,9 @@ func (s *story) ask(verb string, args []string) (err error) {
 		for _, v := range status.Versions {
 			s.printf("%d %s %.4s", v.Number, v.Change, v.Version)
 		}
+		for _, r := range status.Runs {
+			s.printf("%s %s", r.Scheduled.Format(time.TimeOnly), r.State)
+		}
 	case "scale":
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), MethodScale, adminapi.ScaleRequest{Name: args[0], Count: number(args[1])})
 	case "lookup":

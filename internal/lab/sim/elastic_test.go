@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func TestElasticSeeds(t *testing.T) {
@@ -126,5 +128,32 @@ func TestStoryAnUpdateWithASurgeKeepsAllTasksInServiceThoughItsSchedulerDies(t *
 			return false
 		})
 		sc.must(len(j.Running()) == j.Spec.Count && !slices.Contains(j.Running(), old[0]), "the update has not ended: %v", j.Running())
+	})
+}
+
+func TestStoryEachScheduledRunIsAcceptedOnceThoughItsHomeIsLostAsItBegins(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		o, name := sc.owners, adminapi.JobRequest{Name: service.Spec.Name}
+		spec := o.spec(name.Name, cell.PoolBatch, 1)
+		spec.Schedule = &job.Schedule{Cron: "* * * * *"}
+		nightly := o.floor.NewOrder(spec, jobcheck.Work{Lasts: time.Second})
+		_, err := ask[adminapi.Acceptance](sc.home, scheduler.MethodSubmit, adminapi.SubmitRequest{Spec: nightly.Spec})
+		sc.must(err == nil, "%v", err)
+
+		sc.must(sc.until(130*time.Second, func() bool { return o.floor.Begun() == 2 }), "it has run %d times", o.floor.Begun())
+		before, _ := ask[adminapi.JobStatus](sc.home, scheduler.MethodStatus, name)
+		sc.home.destroy()
+		sc.failOver(sc.home, anyLoss)
+		sc.wait(25 * time.Second)
+		after, err := ask[adminapi.JobStatus](sc.standby, scheduler.MethodStatus, name)
+		sc.must(err == nil && len(before.Runs) == 2 && (after.FirstEpoch == before.FirstEpoch || len(after.Runs) > 2), "it was %+v, and is %+v: %v", before, after, err)
+
+		sc.wait(time.Minute)
+		after, err = ask[adminapi.JobStatus](sc.standby, scheduler.MethodStatus, name)
+		sc.must(err == nil && len(after.Runs) >= 3 && after.Runs[1].State == adminapi.Succeeded, "its runs are %+v: %v", after.Runs, err)
+		for i, r := range after.Runs {
+			sc.must(r.Scheduled.Sub(after.Runs[0].Scheduled) == time.Duration(i)*time.Minute, "its runs are %+v", after.Runs)
+		}
+		o.await("stopping it", func() error { _, err := ask[struct{}](sc.standby, scheduler.MethodStop, name); return err })
 	})
 }

@@ -47,6 +47,11 @@ type Spec struct {
 	// Preemptible tasks run in any pool that is open to them, Pool first, and give way to checkout and to any higher priority.
 	Preemptible bool `json:"preemptible,omitempty"`
 
+	// These are for a batch job. TimeLimit counts from when it is due, and the jobs in After have succeeded.
+	Schedule  *Schedule    `json:"schedule,omitempty"`
+	After     List[string] `json:"after,omitempty"`
+	TimeLimit Duration     `json:"time_limit,omitempty"`
+
 	// Retries is how often each task of a batch job may fail and be run again.
 	// Losing its node is not a failure.
 	Retries int `json:"retries"`

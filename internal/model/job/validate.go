@@ -101,6 +101,7 @@ func (s Spec) Validate() error {
 		between("update.surge", s.Update.Surge, 0, maxExtra),
 		between("update.canary", s.Update.Canary, 0, maxExtra),
 		s.validateScale(),
+		s.validateTiming(),
 		between("grace", s.Grace, 0, Duration(MaxGrace)),
 		require(len(encoded) <= MaxSize, "", "a job takes at most %v, and this one %v; fetch large inputs as files", Bytes(MaxSize), Bytes(len(encoded))),
 	)

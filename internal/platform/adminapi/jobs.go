@@ -47,6 +47,10 @@ const (
 
 	// StateUnknown is for a task whose cell does not answer, and for a job that has such tasks and none known to be running.
 	StateUnknown JobState = "unknown"
+
+	// These are only for a JobRun that never began: because the last had not ended, or because the job's home was down.
+	Skipped JobState = "skipped"
+	Missed  JobState = "missed"
 )
 
 // Ended reports whether nothing more will run.
@@ -92,6 +96,12 @@ const (
 	Rolling UpdatePhase = "rolling"
 )
 
+// A JobRun is one time of a job's schedule.
+type JobRun struct {
+	Scheduled time.Time `json:"scheduled"`
+	State     JobState  `json:"state"`
+}
+
 // A JobVersion is a template that a job has had.
 type JobVersion struct {
 	Number    int       `json:"number"`
@@ -121,6 +131,9 @@ type JobSummary struct {
 
 	Team        string `json:"team,omitempty"`
 	Preemptible bool   `json:"preemptible,omitempty"`
+
+	// A job with a schedule is described by its latest run.
+	NextRun time.Time `json:"next_run,omitzero"`
 
 	// No lease of this job is below FirstEpoch, and every lease of an earlier job
 	// of the same name is.
@@ -165,6 +178,7 @@ type JobStatus struct {
 
 	Phase    UpdatePhase  `json:"phase,omitempty"`
 	Versions []JobVersion `json:"versions"` // The last few, the oldest first.
+	Runs     []JobRun     `json:"runs"`     // Likewise.
 
 	Submitter string          `json:"submitter,omitempty"` // The name of the token that submitted Spec.
 	Tables    job.TableAccess `json:"tables"`              // What the tasks that run Spec may read and write.

@@ -114,6 +114,11 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.DurationVar((*time.Duration)(&spec.Grace), "grace", time.Duration(spec.Grace), "from SIGTERM to SIGKILL")
 	service := flags.Bool("service", false, "keep --count copies running until the job is stopped")
 	spread := flags.StringSlice("spread", nil, "spread the tasks evenly over domains, cells or both")
+	var schedule job.Schedule
+	flags.StringVar(&schedule.Cron, "schedule", "", "run it at the times of this `cron` expression, until it is stopped")
+	flags.StringVar(&schedule.Zone, "zone", "", "the time `zone` of --schedule (default: UTC)")
+	flags.StringSliceVar((*[]string)(&spec.After), "after", nil, "start only once these `jobs` have succeeded")
+	flags.DurationVar((*time.Duration)(&spec.TimeLimit), "time-limit", 0, "fail the job if it has not ended after so long")
 	var tables job.TableAccess
 	flags.StringSliceVar((*[]string)(&tables.Read), "read", nil,
 		"let the tasks read these `tables` (without --read or --write, they have your token's rights)")
@@ -125,6 +130,9 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 		if folder, isLayout := strings.CutPrefix(spec.Image, image.LayoutScheme); isLayout {
 			folder, _ = filepath.Abs(folder)
 			spec.Image = image.LayoutScheme + folder
+		}
+		if schedule != (job.Schedule{}) {
+			spec.Schedule = &schedule
 		}
 		if *service {
 			spec.Kind = job.Service

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -40,16 +41,20 @@ func releaseCommand(a *app, method adminapi.Method[adminapi.JobRequest, adminapi
 }
 
 func jobHistoryCommand(a *app) *cobra.Command {
-	cmd := &cobra.Command{Use: "history NAME", Short: "List the versions that a job has had", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "history NAME", Short: "List the versions that a job has had, and the runs of its schedule", Args: cobra.ExactArgs(1)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		status, err := a.jobStatus(cmd.Context(), args[0], false)
 		if err != nil {
 			return cannot("show job "+brief(args[0]), err)
 		}
-		return a.print(fields{"name": status.Name, "versions": status.Versions}, func(w io.Writer) {
+		return a.print(fields{"name": status.Name, "versions": status.Versions, "runs": status.Runs}, func(w io.Writer) {
 			columns(w, "NUMBER VERSION TIME CHANGE SUBMITTER", status.Versions, func(v adminapi.JobVersion) []any {
 				return []any{v.Number, v.Version, v.Time.Format(time.RFC3339), v.Change, cmp.Or(v.Submitter, "-")}
 			})
+			if len(status.Runs) > 0 {
+				fmt.Fprintln(w)
+				columns(w, "SCHEDULED STATE", status.Runs, func(r adminapi.JobRun) []any { return []any{r.Scheduled.Format(time.RFC3339), r.State} })
+			}
 		})
 	}
 	return cmd

@@ -84,6 +84,9 @@ func jobHeadline(s adminapi.JobStatus) string {
 	if s.Counts.Preemptions > 0 {
 		line += fmt.Sprintf(" Its tasks have given way %s.", count(s.Counts.Preemptions, "time"))
 	}
+	if !s.NextRun.IsZero() {
+		line += fmt.Sprintf(" Its next run is at %s.", s.NextRun.Format(time.RFC3339))
+	}
 	if s.RolledBackBy != "" {
 		line += fmt.Sprintf("\nThe last update was rolled back by %s.", s.RolledBackBy)
 	}

@@ -87,7 +87,7 @@ func (p *part) account() Account {
 	a := Account{IsHead: p.isHead(), Shards: []ShardID{p.shard.ID}, EndCounts: p.EndCounts}
 	a.Summary = adminapi.JobSummary{
 		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.size(),
-		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial, Team: p.Spec.Team, Preemptible: p.Spec.Preemptible,
+		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial, Team: p.Spec.Team, Preemptible: p.Spec.Preemptible, NextRun: p.nextRun(),
 	}
 	if p.isHead() {
 		a.Summary.Home = p.shard.board.cell

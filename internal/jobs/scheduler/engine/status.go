@@ -78,6 +78,8 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 // waitsFor says what a queued task waits for, unless that is only room.
 func (t *task) waitsFor() string {
 	switch b, d := t.board(), t.part.shard; {
+	case t.part.Held:
+		return t.part.whyHeld()
 	case d.Waiting():
 		return d.explainWait()
 	case t.Stopping:
@@ -137,7 +139,7 @@ func (d *Shard) Status(req adminapi.JobRequest, others []Account, reach Reach) (
 	if len(a.Nodes) < maxNodes {
 		s.Nodes = slices.Compact(slices.Sorted(slices.Values(a.Nodes)))
 	}
-	s.Reason = p.reason(s.Tasks)
+	s.Reason, s.Runs = p.reason(s.Tasks), p.describeRuns(s.State)
 	return s, nil
 }
 

@@ -43,6 +43,7 @@ func (d *Shard) submit(req adminapi.SubmitRequest) (change string, err error) {
 	case p.Ended != 0:
 		j := d.newJob(req)
 		j.Reused = true
+		p.keepLastRun()
 		p.follow(j)
 		return adminapi.JobCreated, nil
 	case p.Outcome != "":
@@ -74,6 +75,9 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	}
 	if p.keepsCount(spec) {
 		spec.Count = p.Spec.Count
+	}
+	if spec.Schedule != nil && p.Next == 0 { // It has been stopped, perhaps between two runs.
+		return false
 	}
 	return sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
@@ -115,7 +119,7 @@ func sameSpec(a, b job.Spec) bool {
 func (d *Shard) newJob(req adminapi.SubmitRequest) Job {
 	return Job{
 		Spec: req.Spec, Head: d.ID, Serial: d.epochAfter(d.header.Last), Revision: 1,
-		RequestID: req.RequestID, Change: adminapi.JobCreated, Submitted: d.board.wall,
+		RequestID: req.RequestID, Change: adminapi.JobCreated, Submitted: d.board.wall, Timing: d.firstTiming(req.Spec),
 	}
 }
 
@@ -131,12 +135,14 @@ func UnknownJob(name string) error {
 	return adminapi.Errorf(adminapi.NotFound, adminapi.CodeUnknownJob, "there is no job named %q", name).Advise("`cellstone job list` shows the jobs.")
 }
 
-// Stop ends a job, unless it is ending already.
+// Stop ends a job and its schedule, unless they are ending already.
 func (d *Shard) Stop(name string) error {
 	p, err := d.head(name)
-	if err == nil && p.Outcome == "" {
+	if err == nil && (p.Outcome == "" || p.Next != 0) {
 		j := p.Job
-		j.Outcome, j.Reason = adminapi.Stopped, "the job was stopped"
+		if j.Next = 0; j.Outcome == "" {
+			j.Outcome, j.Reason = adminapi.Stopped, "the job was stopped"
+		}
 		p.revise(j)
 	}
 	return err

@@ -146,6 +146,7 @@ func (t *task) reconcile() {
 		next.State, next.FailedStarts = queued, 0
 		t.set(next)
 		t.reconcile()
+	case t.State == queued && t.part.Held:
 	case t.State == queued && t.misplaced():
 		t.move()
 	case t.State == queued:
@@ -171,7 +172,7 @@ func (t *task) enqueue() {
 
 // keepPlace is for a task that may not start yet, whatever room there is.
 func (t *task) keepPlace() {
-	if t.State == queued && t.wanted() {
+	if t.State == queued && t.wanted() && !t.part.Held {
 		t.board().queue.add(t, true)
 	}
 }

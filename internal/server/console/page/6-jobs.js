@@ -6,7 +6,8 @@ const stateBadge = (state) => badge(jobTones[state], state);
 function showJobs({ value, error }) {
   const { jobs = [], total = 0, tasks, silent } = value ?? {};
   const rows = jobs.map((j) => [
-    [h("b", link({ job: j.name }, j.name)), j.team && h("span.faint", ` team ${j.team}`), j.reason && h("div.reason", j.reason)],
+    [h("b", link({ job: j.name }, j.name)), j.team && h("span.faint", ` team ${j.team}`), j.reason && h("div.reason", j.reason),
+      j.next_run && h("div.reason", `next run: ${new Date(j.next_run).toLocaleString()}`)],
     stateBadge(j.state), j.kind, poolOf(j), progressOf(j)]);
   show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued${tasks.unknown ? `, ${whole(tasks.unknown)} unknown` : ""}`),
     warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so some jobs may be missing, and the state of the tasks there is unknown.`),
