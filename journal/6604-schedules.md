@@ -19,4 +19,5 @@ A job that waits asks the homes of the others every second. A cycle is refused a
 - The simulation's random generators have no schedules. Stories cover elections and a failover.
 - A job that waits fails if the other is forgotten, which is a day after its end, or ten minutes in a crowded cell. Thousands of waiting jobs have not been measured.
 - A schedule more frequent than hourly pauses for the hour that the end of summer time repeats. A missed run is in `job history`, and raises no event or alert.
-- **Not begun:** several addresses and the authority's certificate for tasks. The bugs grants-2, review-1780 and review-2320 are still open.
+- A task's other nodes are in a new variable, since the documented `http://$CELLSTONE_ADDR/...` would break on a list. The examples still use the old one.
+- The bugs grants-2, review-1780 and review-2320 are still open.

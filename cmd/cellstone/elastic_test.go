@@ -100,3 +100,12 @@ func TestJobsHaveTimesAndWaitForOthers(t *testing.T) {
 	sh.run("job", "run", "--name=third", "--after=second", "--wait", "--", "true").exits(1).says("it waited for job second, which has failed")
 	sh.ok("job", "status", "second").says("time limit")
 }
+
+func TestATaskReachesEveryNodeThatItIsGivenOverTLS(t *testing.T) {
+	sh := newFleet(t, "--nodes=3", "--batch=1", "--tls")
+	const script = `set -e; for addr in $(echo $CELLSTONE_ADDRS | tr , ' '); do
+		curl -sS --cacert $CELLSTONE_CA -H "Authorization: Bearer $CELLSTONE_TOKEN" -d '{"name": "probe"}' https://$addr/admin/v1/lookup | grep -q endpoints
+		count=$((count + 1))
+	done; test $count = 4`
+	sh.ok("job", "run", "--name=probe", "--port=http", "--retries=0", "--wait", "--", "sh", "-c", script)
+}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
@@ -99,11 +100,20 @@ func (r *run) prepare(ctx context.Context, spec job.Template) (dir string, err e
 		return "", err
 	}
 	home = filepath.Join(dir, home)
-	if err := cmp.Or(os.MkdirAll(home, 0o700), r.furnish(ctx, home, spec.Files)); err != nil {
+	if err := cmp.Or(os.MkdirAll(home, 0o700), r.deliverAuthority(home), r.furnish(ctx, home, spec.Files)); err != nil {
 		return "", err
 	}
 	r.secretEnv, err = r.deliverSecrets(ctx, home, spec)
 	return dir, err
+}
+
+func (r *run) deliverAuthority(home string) error {
+	const name = ".cellstone-ca.pem"
+	if r.site.Authority == nil || r.site.Authority() == nil {
+		return nil
+	}
+	r.homeFiles = map[string]string{job.EnvCA: name}
+	return explainFileError(os.WriteFile(filepath.Join(home, name), r.site.Authority(), 0o644))
 }
 
 // succeed ends this node's earlier runs of the task. One can be alive after the
@@ -156,6 +166,7 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 		Sandbox: sandbox.Spec{
 			Command: order.Spec.Command, Env: r.environment(order, token), Dir: filepath.Join(dir, workDir), SecretsDir: r.record.SecretsDir,
 			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
+			HomeFiles: r.homeFiles,
 		},
 		Group:      r.group(),
 		Limits:     r.limits(),
@@ -192,7 +203,10 @@ func (r *run) environment(order job.Assignment, token string) map[string]string 
 	if r.image != nil {
 		env = r.imageEnvironment()
 	}
-	env[job.EnvAddr] = r.site.Addr
+	env[job.EnvAddr], env[job.EnvAddrs] = r.site.Addr, r.site.Addr
+	if r.site.Neighbors != nil {
+		env[job.EnvAddrs] = strings.Join(append([]string{r.site.Addr}, r.site.Neighbors()...), ",")
+	}
 	maps.Copy(env, r.secretEnv)
 	maps.Copy(env, order.Spec.Env)
 	env[job.EnvToken] = token

@@ -35,6 +35,7 @@ type run struct {
 	image       *image.Image // Nil unless the task is a container.
 	runtime     string
 	secretEnv   map[string]string
+	homeFiles   map[string]string // See sandbox.Spec.
 
 	releaseImage func() // Nil unless the run holds an image in the cache.
 

@@ -68,6 +68,10 @@ const (
 	EnvAddr       = "CELLSTONE_ADDR"
 	EnvToken      = "CELLSTONE_TOKEN"
 
+	// A job may set these two itself.
+	EnvAddrs = "CELLSTONE_ADDRS" // EnvAddr, and then some other nodes, with commas between.
+	EnvCA    = "CELLSTONE_CA"    // The path of the authority's certificate, if the fleet has TLS.
+
 	envPort = "CELLSTONE_PORT_"
 )
 
