@@ -35,10 +35,10 @@ type Spec struct {
 	Name  string `json:"name"`
 	Kind  Kind   `json:"kind"`
 	Count int    `json:"count"`
-	Team  string `json:"team,omitempty"`
 
 	Template
 
+	Team     string       `json:"team,omitempty"`
 	Priority int          `json:"priority"` // Higher goes first.
 	Pool     string       `json:"pool"`
 	Region   string       `json:"region,omitempty"`

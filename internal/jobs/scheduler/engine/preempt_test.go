@@ -264,7 +264,16 @@ func TestPreemptionInAnyOrder(t *testing.T) {
 					rapid.SampledFrom([]string{"preemptible", "preemptible", "checkout", ""}).Draw(t, "trait"))
 			}
 			r.pass(rapid.SampledFrom([]time.Duration{TickEvery, 2 * time.Second}).Draw(t, "time"))
-			r.checkRoom(t, capacity)
+			for _, c := range r.calls {
+				free := capacity
+				for _, report := range c.Reports {
+					spec, _ := r.shard.Spec(report.Task.Job)
+					free = minus(free, spec.Needs())
+				}
+				if free.CPU < 0 {
+					t.Fatalf("%s runs %+v", c.Node, c.Reports)
+				}
+			}
 			for _, n := range r.nodes {
 				if n.overbooked() || slices.ContainsFunc(n.leases, func(l *lease) bool { return l.notice != "" && !l.preemptible }) {
 					t.Fatalf("%s has %+v free, and %q have notice", n.name, n.free(), r.stopping())
