@@ -35,7 +35,7 @@ The `io` controller is turned on only for such a task: a unit from the last rele
 
 ## Numbers
 
-NUMBERS
+See the benchmarks in `engine/bench_test.go`.
 
 ## What remains
 

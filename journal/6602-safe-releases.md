@@ -27,6 +27,7 @@ Only one earlier template is kept, since a job's row is written whole. A second 
 
 Tasks go with their shards, so a new cell took all of a service's tasks out of a region. Dealing the moved tasks out again at their adoption would make a failover wait for the job's head.
 Instead the head looks every 10 s, and moves one task while all are healthy. It waits ten minutes after a move that failed.
+At first it also moved a task seconds after a restored home had recovered it, which a story of cold starts caught. It now waits a minute after one.
 
 ## What remains
 

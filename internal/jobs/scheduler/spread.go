@@ -9,10 +9,18 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const spreadEvery = 10 * time.Second
+const (
+	spreadEvery = 10 * time.Second
+
+	// After a cold start, other cells and their tasks may still be coming back. The tasks that have survived are left alone.
+	spreadAfterColdStart = time.Minute
+)
 
 // keepSpreading evens out the services that are spread over cells. See engine/spread.go.
 func (s *Scheduler) keepSpreading(t *actor.Task) {
+	if s.config.ColdStart {
+		t.Sleep(spreadAfterColdStart)
+	}
 	for {
 		t.Sleep(spreadEvery)
 		for _, f := range s.files() {
