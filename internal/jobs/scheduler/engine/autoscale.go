@@ -11,8 +11,9 @@ import (
 // A service with a job.Scale grows at once and shrinks slowly. See journal/6603-scaling-by-load.md.
 const (
 	// Tasks that use this much of their CPU are held back by it, so their load says only that more are needed.
-	saturated   job.Percent = 90
-	surgeFactor             = 4
+	saturated job.Percent = 90
+
+	surgeFactor = 4 // How much their service grows then.
 
 	// A service does not grow for a smaller difference.
 	tolerance job.Percent = 10
