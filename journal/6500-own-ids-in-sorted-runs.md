@@ -50,8 +50,8 @@ Pebble's row also has a block cache that is scaled down to nothing.
 | Change | Commit | Gain |
 | --- | --- | --- |
 | Runs | `1eb9946c` | The store's share of a cell's write went from 20.1 µs to 10.8, where dated ids had 10.1, in one run each on a busy machine. See the fleet below. |
-| Packages `retries` and `tree` | COMMIT_MOVE | None was meant. |
-| A note that an id is new outlives a spill | COMMIT_NOTE | Not timed. With a full window, the event loop would have made six reads for every id in flight after each spill. A test now counts none. |
+| Packages `retries` and `tree` | `4797bf5e` | None was meant. |
+| A note that an id is new outlives a spill | `0ff55577` | Not timed. With a full window, the event loop would have made six reads for every id in flight after each spill. A test now counts none. |
 
 Three nodes on 12 quiet cores, with a million items and own ids, at 120,000 writes a second for 30 s. The commits took turns, and every answer was right.
 
@@ -62,7 +62,7 @@ Three nodes on 12 quiet cores, with a million items and own ids, at 120,000 writ
 
 The stall is gone. We did not trace it, so which of 6110's suspects caused it is unknown.
 
-FLEET200
+**The targets of 45,000 with own ids and 60,000 with dated ones are missed.** Nothing here was meant to make dated ids cheaper.
 
 ## What lost
 *Measured* with the store's benchmark, three times, all six side by side. Each figure is µs of a cell's write.
@@ -71,10 +71,14 @@ FLEET200
 | --- | --- | --- |
 | As it is | 12.3; 11.0; 10.8 | 15.3; 14.0; 12.5 |
 | Orders of 40 bytes and not 300 | 11.1; 11.4; 9.8 | 13.5; 12.9; 12.0 |
-| Huge pages for the whole heap, in COMMIT_HUGE | 12.1; 11.9; 9.3 | 14.3; 13.2; 11.3 |
+| Huge pages for the whole heap, in `a31c739c` | 12.1; 11.9; 9.3 | 14.3; 13.2; 11.3 |
 
 **Large values were not taken off Pebble's write path.** The second row is the most that this could gain, since those values are not written anywhere: about 1 µs, or 3% of a write. Pebble already moves them to blob files at the first flush.
 A log of our own would still write them, and would need its own cleaning, and a second way to read a row in every scan and export.
+
+## Tests
+`TestOwnIDSeeds` passed 100 seeds, with 6,517 steps of merges and 1,574 files refused for lack of space, and the story of bad sectors passed 100. A copy of a real ext4 device was sound at all 316 cuts.
+Five bugs were planted by hand. One, a file deleted before the flush, passed until the test of power loss tended before it flushed. That test also hung once, in a deadlock between two methods of Pebble's `MemFS`.
 
 ## Wrong guesses
 - We expected own ids to cost the store the same as dated ones, as the first runs showed. On a quiet machine they cost 3 µs more: 2 for spills and merges, and 1 for lookups.
@@ -85,4 +89,5 @@ A log of our own would still write them, and would need its own cleaning, and a 
 - A snapshot still brings each record as a key of Pebble. Until those slots are cleared, a new replica also asks Pebble's filters, which open their file for each line.
 - Each page of an export or a backfill parses every table's description, which is about 2 MB with a full window.
 - The lookups of one batch could share their waits for memory. That is about 0.3 µs.
+- No drill has run with own ids, and the simulation has them between cells only in `TestHastyOperatorSeeds`, whose spills are mostly too small for runs.
 - Dated ids still go in packs. They were not tried in runs.

@@ -171,6 +171,18 @@ func TestReplicasAgreeOnOwnIDsHoweverTheyKeepThem(t *testing.T) {
 	}
 }
 
+// lockedLinks keeps Link apart from CrashClone. Pebble's MemFS.Link takes a read lock twice, and deadlocks with a clone between.
+type lockedLinks struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs lockedLinks) Link(from, to string) error {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Link(from, to)
+}
+
 // The power goes before every write, sync and deletion in turn, and in half of the cuts some of what was not synced survives.
 func TestPowerLossAtAnyStepOfSpillsMergesAndInstallsLeavesTheOwnIDsOfWholeEntries(t *testing.T) {
 	disk, dice, m := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), newLastingModel(1)
@@ -179,7 +191,7 @@ func TestPowerLossAtAnyStepOfSpillsMergesAndInstallsLeavesTheOwnIDsOfWholeEntrie
 		crashes []*vfs.MemFS
 		armed   atomic.Bool
 	)
-	r := openInBulk(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	r := openInBulk(t, errorfs.Wrap(lockedLinks{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mu.Lock()
 			defer mu.Unlock()
@@ -207,8 +219,8 @@ func TestPowerLossAtAnyStepOfSpillsMergesAndInstallsLeavesTheOwnIDsOfWholeEntrie
 		before := len(r.retries.Files.Sizes())
 		r.must(r.MergeOwnIDs(t.Context()))
 		merged = merged || len(r.retries.Files.Sizes()) > before
-		if step%4 == 3 {
-			r.must(errors.Join(r.Flush(), r.Tend(t.Context())))
+		if r.must(r.Tend(t.Context())); step%4 == 3 {
+			r.must(r.Flush())
 		}
 	}
 	apply(m.entry(), source)
