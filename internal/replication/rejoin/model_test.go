@@ -40,6 +40,11 @@ const (
 	anyWitnessWillDo // The witnesses that are silent are struck off.
 	witnessesForget  // They do not say who has asked before.
 
+	sharedMemory  // One node keeps its seal in shared memory, up to date, so that it covers a crash. See journal/6340.
+	imagesAtRest  // Its whole machine, with that memory, may be saved between two processes and put back.
+	imagesRunning // It may be saved while a process runs. When it is put back, that process dies before anybody hears it.
+	imagesResume  // That process may also go on.
+
 	fiveVoters        // The range begins with five, and not three.
 	rejoinsWithoutOne // A replica goes on once all other voters but one have answered.
 	commitsWithoutOne // An entry needs all voters but one.
@@ -79,6 +84,11 @@ func TestModel(t *testing.T) {
 		{"but not if a running node has one", forRange | seals | sealsEarly, everyGeneration, false},
 		{"nor if any of its witnesses will do", forRange | seals | anyWitnessWillDo, everyGeneration, false},
 		{"nor if they forget who has asked", forRange | seals | witnessesForget, everyGeneration, false},
+		{"a seal in shared memory covers a crash", forRange | sharedMemory, presentVoters, true},
+		{"even if an idle machine is put back with it", forRange | sharedMemory | imagesAtRest, presentVoters, true},
+		{"but not if a running one is", forRange | sharedMemory | imagesRunning, everyGeneration, false},
+		{"which does no harm without shared memory", forRange | seals | imagesRunning, presentVoters, true},
+		{"unless the old process goes on", forRange | imagesRunning | imagesResume, everyGeneration, false},
 		{"four voters of five cannot do without the fifth", forGroup | fiveVoters | rejoinsWithoutOne, everyGeneration, false},
 		{"unless every entry needs four", forGroup | fiveVoters | rejoinsWithoutOne | commitsWithoutOne, everyGeneration, true},
 	} {
@@ -89,7 +99,7 @@ func TestModel(t *testing.T) {
 			t.Parallel()
 			m := &model{rule: c.rule, assumption: c.assumption, verdicts: map[hearing]int8{}}
 			fmt.Sscanf(*modelSize, "%d,%d,%d", &m.nodes, &m.entries, &m.faults)
-			if m.does(seals) {
+			if m.does(seals | sharedMemory | imagesRunning) {
 				m.nodes-- // So a move is searched only with -model, because it takes many minutes.
 			}
 			states, way := m.search()
@@ -214,6 +224,7 @@ type state struct {
 	known  int8 // The controller's map.
 	faults int8
 	seal   seal
+	image  image
 }
 
 // A seal is the only one that any node makes. It has no witnesses until then.
@@ -223,12 +234,13 @@ type seal struct {
 	asked     set // The witnesses that have answered the node's present process.
 	spoiled   set // Those that have answered another since the seal was made, or have restarted.
 	at        int8
+	live      bool // It is in shared memory, and its process still writes to it.
 }
 
 // restarted follows the start of a new process on a node.
 func (s *seal) restarted(n int) {
 	if s.spoiled |= s.witnesses & (1 << n); n == int(s.node) {
-		s.spoiled, s.asked = s.spoiled|s.asked, 0
+		s.spoiled, s.asked, s.live = s.spoiled|s.asked, 0, false
 	}
 }
 
@@ -282,7 +294,9 @@ func (m *model) settle(s *state) bool {
 			v.flags &^= bad // It has caught up.
 		}
 	}
-	s.seal.asked &^= s.seal.spoiled
+	if s.seal.asked &^= s.seal.spoiled; s.seal.live {
+		s.seal.at = s.nodes[s.seal.node].at
+	}
 	bad, first := m.those(func(n int) bool { return s.nodes[n].is(bad) }), int8(0)
 	if m.assumption == presentVoters {
 		first = s.last
@@ -309,6 +323,9 @@ func (m *model) successors(s state, yield attempt) {
 		m.copy(s, n, try)
 		m.restart(s, n, try)
 		m.stop(s, n, try)
+		m.crash(s, n, try)
+		m.saveImage(s, n, try)
+		m.restoreImage(s, n, try)
 	}
 	for next := s; next.known < s.last; {
 		if next.known++; s.generation(next.known) == next.known {
