@@ -45,6 +45,14 @@ const (
 	imagesRunning // It may be saved while a process runs. When it is put back, that process dies before anybody hears it.
 	imagesResume  // That process may also go on.
 
+	standingWord       // An operator promises to restore no disk for a while. See WordHolder.
+	savesWordEarly     // A node saves the word although it has yet to catch up.
+	damageKeepsWord    // A node that finds its disk damaged leaves the word there.
+	restoresOnWithdraw // The operator restores disks once the word is withdrawn.
+	ownClockWillDo     // A node goes by its own clock.
+	clocksGoBack       // Any number of the cell's clocks may be wrong, and not only one.
+	asksOtherCells     // The cell is in a fleet, where some other cell that answers has the right time.
+
 	fiveVoters        // The range begins with five, and not three.
 	rejoinsWithoutOne // A replica goes on once all other voters but one have answered.
 	commitsWithoutOne // An entry needs all voters but one.
@@ -89,6 +97,14 @@ func TestModel(t *testing.T) {
 		{"but not if a running one is", forRange | sharedMemory | imagesRunning, everyGeneration, false},
 		{"which does no harm without shared memory", forRange | seals | imagesRunning, presentVoters, true},
 		{"unless the old process goes on", forRange | imagesRunning | imagesResume, everyGeneration, false},
+		{"a range is safe with a standing word", forRange | standingWord, presentVoters, true},
+		{"as is the metadata range", forGroup | standingWord, everyGeneration, true},
+		{"but not if a node saves the word early", forRange | standingWord | savesWordEarly, everyGeneration, false},
+		{"nor if a damaged disk keeps the word", forRange | standingWord | damageKeepsWord, everyGeneration, false},
+		{"nor if a withdrawn word permits a restore", forRange | standingWord | restoresOnWithdraw, everyGeneration, false},
+		{"nor if one clock can prolong the word", forRange | standingWord | ownClockWillDo, everyGeneration, false},
+		{"nor if most clocks go back into the word", forRange | standingWord | clocksGoBack, everyGeneration, false},
+		{"unless another cell knows that the word has ended", forRange | standingWord | clocksGoBack | asksOtherCells, presentVoters, true},
 		{"four voters of five cannot do without the fifth", forGroup | fiveVoters | rejoinsWithoutOne, everyGeneration, false},
 		{"unless every entry needs four", forGroup | fiveVoters | rejoinsWithoutOne | commitsWithoutOne, everyGeneration, true},
 	} {
@@ -99,7 +115,7 @@ func TestModel(t *testing.T) {
 			t.Parallel()
 			m := &model{rule: c.rule, assumption: c.assumption, verdicts: map[hearing]int8{}}
 			fmt.Sscanf(*modelSize, "%d,%d,%d", &m.nodes, &m.entries, &m.faults)
-			if m.does(seals | sharedMemory | imagesRunning) {
+			if m.does(seals | sharedMemory | imagesRunning | standingWord) {
 				m.nodes-- // So a move is searched only with -model, because it takes many minutes.
 			}
 			states, way := m.search()
@@ -148,7 +164,9 @@ const (
 	confirmed           // The controller has confirmed the map to this process.
 	whole
 	bad
-	sealed // The process began with the disk that the seal describes.
+	sealed  // The process began with the disk that the seal describes.
+	hasWord // The disk has the standing word.
+	vouched // The process has acted on it.
 )
 
 func (n node) is(f nodeFlags) bool { return n.flags&f != 0 }
@@ -225,6 +243,7 @@ type state struct {
 	faults int8
 	seal   seal
 	image  image
+	word   wordPhase
 }
 
 // A seal is the only one that any node makes. It has no witnesses until then.
@@ -281,7 +300,7 @@ func (m *model) settle(s *state) bool {
 			v.holds, v.at, v.floor, v.flags = tombstone, v.known, 0, v.flags&^(mute|unchecked)
 		}
 		if !v.is(mute) {
-			v.flags &^= sealed
+			v.flags &^= sealed | vouched
 		}
 		if v.floor <= v.at {
 			v.floor = 0
@@ -314,6 +333,7 @@ func (m *model) successors(s state, yield attempt) {
 		}
 	}
 	m.commit(s, try)
+	m.advanceWord(s, try)
 	for n := range m.nodes {
 		if !has(s.used(), n) {
 			continue // Nobody asks a node that has never been a member.
@@ -326,6 +346,7 @@ func (m *model) successors(s state, yield attempt) {
 		m.crash(s, n, try)
 		m.saveImage(s, n, try)
 		m.restoreImage(s, n, try)
+		m.useWord(s, n, try)
 	}
 	for next := s; next.known < s.last; {
 		if next.known++; s.generation(next.known) == next.known {
@@ -409,7 +430,7 @@ func (m *model) inquire(s state, n int, try attempt) {
 			h.seal = seal{witnesses: s.seal.witnesses, spoiled: s.seal.spoiled}
 		}
 		for w, v := range s.nodes {
-			if v.flags &^= bad; has(heard|1<<n, w) {
+			if v.flags &^= bad | hasWord; has(heard|1<<n, w) {
 				h.nodes[w] = v
 			}
 		}
@@ -453,7 +474,7 @@ func (m *model) judge(h hearing) int8 {
 	if h.seal.witnesses != 0 {
 		q.Unseal(m.sealOf(h, own), own)
 	}
-	if m.does(rejoinsWithoutOne) && bits.OnesCount8(h.history[0].all()&^h.heard) <= 2 {
+	if h.nodes[asker].is(vouched) || m.does(rejoinsWithoutOne) && bits.OnesCount8(h.history[0].all()&^h.heard) <= 2 {
 		q.SetIntact()
 	}
 	for range 4 { // Enough rounds for unsound witnesses, and for a fence.
@@ -552,6 +573,9 @@ func (m *model) restart(s state, n int, try attempt) {
 		try(next, "n%d is wiped, and gets a map in which the range has yet to start%.0d", n, 0)
 		return
 	}
+	if s.word == wordStands || s.word == wordWithdrawn && !m.does(restoresOnWithdraw) {
+		return
+	}
 	*v = node{flags: whole | bad}
 	try(next, "n%d gets an old disk with no replica%.0d", n, 0)
 	for at := range s.last + 1 {
@@ -561,6 +585,9 @@ func (m *model) restart(s state, n int, try attempt) {
 				v.flags |= sealed
 			}
 			try(next, "n%d gets an old disk that ends at entry %d", n, int(at))
+			if v.flags |= hasWord; s.word != noWord {
+				try(next, "n%d gets an old disk that ends at entry %d, and has the word", n, int(at))
+			}
 		}
 	}
 }
