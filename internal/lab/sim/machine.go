@@ -73,6 +73,7 @@ type drive struct {
 	fleetMap  *fleet.Map // Nil until the node has saved one.
 	processes cell.Processes
 	seal      *rejoin.Seal
+	word      *cell.StandingWord
 }
 
 func newDrive(d dice, known *cell.Map) *drive {
@@ -89,7 +90,7 @@ func (d *drive) checkpoints() checkpoint.Folder {
 func (d *drive) image() *drive {
 	return &drive{
 		log: d.log.AfterPowerLoss(), store: d.store.CrashClone(vfs.CrashCloneCfg{}),
-		known: d.known, fleetMap: d.fleetMap, processes: d.processes, seal: d.seal,
+		known: d.known, fleetMap: d.fleetMap, processes: d.processes, seal: d.seal, word: d.word,
 	}
 }
 

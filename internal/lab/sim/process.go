@@ -88,6 +88,7 @@ func (p *process) open() {
 		ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
 		Seal: m.drive.seal, Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
 	}
+	p.keepWord(&config)
 	config.Gate = admission.NewGate()
 	p.pacer = rounds.NewPacer(config.Gate)
 	if s.settings.background.maintenance {

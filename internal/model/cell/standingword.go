@@ -32,3 +32,9 @@ func (w *StandingWord) SameAs(other *StandingWord) bool {
 	}
 	return w.Given.Equal(other.Given) && w.Until.Equal(other.Until)
 }
+
+// A WordReport says what a node has done with a standing word.
+type WordReport struct {
+	Given     time.Time `json:"given,omitzero"`      // That of the word on its disk.
+	VouchedAt time.Time `json:"vouched_at,omitzero"` // When its present process acted on one.
+}

@@ -131,7 +131,7 @@ func (d *Server) Handler() http.Handler {
 		adminapi.Handle(mux, route)
 	}
 	adminapi.Handle(mux, slices.Concat(d.jobRoutes(), d.loanRoutes(), d.backupRoutes(), d.upgradeRoutes())...)
-	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status), adminapi.MethodDropTable.Serve(d.dropTable))
+	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status), adminapi.MethodDropTable.Serve(d.dropTable), adminapi.MethodStandingWord.Serve(d.standingWord))
 	if !d.alone() {
 		adminapi.Handle(mux,
 			adminapi.MethodTables.Serve(d.tables),
