@@ -66,7 +66,7 @@ func TestAStandingWordOpensAFleetThatLostANodeOfEveryCell(t *testing.T) {
 	var all, survivors []string
 	for _, node := range sh.ok("dev", "list").object()["nodes"].([]any) {
 		name := node.(map[string]any)["name"].(string)
-		if all = append(all, name); !strings.HasSuffix(name, "n1") {
+		if all = append(all, name); !strings.HasSuffix(name, "-n1") && name != "directory-east" {
 			survivors = append(survivors, name)
 		}
 	}

@@ -161,7 +161,7 @@ func TestStandingWordSeeds(t *testing.T) {
 	for name, settings := range map[string]settings{"three nodes": threeNodes(), "six nodes": sixNodes()} {
 		t.Run(name, func(t *testing.T) {
 			leaveToFullRun(t)
-			tell(t, settings, func(st *stage) {
+			tellSeeds(t, *firstSeed, seedsToRun(2), settings, func(st *stage) {
 				st.unguided = false
 				st.clients.start()
 				word := st.giveWord(2 * shortWord)
@@ -199,7 +199,8 @@ func TestStandingWordSeeds(t *testing.T) {
 
 // No cell has a leader, so none could tell another the time through one.
 func TestStoryAStandingWordOpensAFleetThatLostAVoterOfEveryCell(t *testing.T) {
-	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby // So no order of the home's is excused.
 		for _, s := range l.sites() {
 			s.giveWordToAll(time.Hour)
 		}
@@ -215,7 +216,8 @@ func TestStoryAStandingWordOpensAFleetThatLostAVoterOfEveryCell(t *testing.T) {
 }
 
 func TestStoryACellWhoseClocksGoBackIntoAStandingWordDoesNotActOnIt(t *testing.T) {
-	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
 		word := home.giveWordToAll(2 * shortWord)
 		l.placeAndWait("early")
 		home.outlast(word)
