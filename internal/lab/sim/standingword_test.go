@@ -222,9 +222,15 @@ func TestStoryACellWhoseClocksGoBackIntoAStandingWordDoesNotActOnIt(t *testing.T
 		l.placeAndWait("early")
 		home.outlast(word)
 		home.each(func(m *machine) { m.goBackInto(word) })
+		standby.each((*machine).pause)
+		l.directory.each((*machine).pause)
 		home.cutPowerForGoodOf(home.anyMachine())
-		l.wait(vouchTime)
-		l.must(!slices.ContainsFunc(home.machines, (*machine).hasVouched), "a node has vouched")
+		for _, others := range []string{"silent", "heard"} {
+			l.wait(vouchTime)
+			l.must(!slices.ContainsFunc(home.machines, (*machine).hasVouched), "a node has vouched while the other cells were %s", others)
+			standby.calm()
+			l.directory.calm()
+		}
 		home.calm()
 	})
 }
