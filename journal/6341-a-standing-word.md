@@ -42,7 +42,11 @@ The model has no moves, no five voters and no trusts. It takes on trust that a n
 
 ## Results
 
-RESULTS
+The script of records-6 kills a cell of nine real processes, and restarts all but one voter of the metadata range. With a word given first, its keys were served 12, 11 and 12 s after the restart, on four cores of a busy machine and with no load.
+The target was 30 s. Without a word the cell stays closed, so records-6 stays among the known issues. No code was added to the path of a write.
+
+Five faults were planted, and each fails a story: never vouching, saving the word early, keeping it on a damaged disk, going by one clock, and asking no other cell.
+The last at first survived. Its story always had another cell that said that the word had ended, and so never showed that silence is not consent.
 
 ## What remains
 
