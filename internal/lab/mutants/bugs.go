@@ -285,7 +285,7 @@ var Bugs = []Bug{
 		Name:  "unrecovered-partition",
 		Story: "a new receiver does not apply what its predecessor's workers had stored of the last segment",
 		Fleet: true,
-		edits: []edit{{file: "internal/multicell/stream/partition.go", old: "r.apply(t, shipments)", new: "_ = shipments"}},
+		edits: []edit{{file: "internal/multicell/stream/partitioncommit.go", old: "r.apply(t, shipments)", new: "_ = shipments"}},
 	},
 	{
 		Name:     "one-witness",

@@ -76,7 +76,7 @@ func (ks *keeperSet) size() (sum uint64) {
 }
 
 func (ks *keeperSet) leads(log keyspace.TableID) bool {
-	return ks.set.config.Leads(LogAddress(fleet.Copy{Table: log}).Position)
+	return ks.set.config.Leads(fleet.StreamTable, LogAddress(fleet.Copy{Table: log}).Position)
 }
 
 // post returns a log's post, which it starts if need be, or nil if the log belongs on another node.

@@ -37,8 +37,8 @@ type Config struct {
 	// AskForMap has the node ask its span manager for the map now. It must not wait.
 	AskForMap func()
 
-	// Leads reports whether this node leads a position of fleet.StreamTable.
-	Leads func(keyspace.Position) bool
+	// Leads reports whether this node leads a position.
+	Leads func(keyspace.TableID, keyspace.Position) bool
 }
 
 // Thresholds take the place of defaultWatchFrom, defaultPartitionRanges and defaultLogSize, so that a small simulation can
@@ -109,6 +109,11 @@ func (d *ReceiverSet) Review() {
 	for _, id := range incoming {
 		d.post(id)
 	}
+	for _, w := range d.workers {
+		if !d.config.Leads(w.member.Bounds.Table, w.member.Bounds.First) {
+			w.task.Stop() // No call reaches it, and its pulls would disturb those of its successor.
+		}
+	}
 	d.keepers.review()
 }
 
@@ -134,7 +139,7 @@ func (d *ReceiverSet) nodes(now time.Duration) int {
 }
 
 func (d *ReceiverSet) leads(id fleet.StreamID) bool {
-	return d.config.Leads(Address(d.config.Cell, id).Position)
+	return d.config.Leads(fleet.StreamTable, Address(d.config.Cell, id).Position)
 }
 
 // post returns a stream's post, which it starts if need be, or nil if the stream
