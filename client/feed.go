@@ -27,7 +27,7 @@ const (
 	// maxFeedRequests bounds those on their way. Half are kept for the parts that answer, so a dead cell holds up no other.
 	maxFeedRequests = 512
 
-	// feedBatchSize ends a batch. The pages on their way come to a few times as much.
+	// feedBatchSize ends a batch. The pages on their way come to a few times as much, apart from those of readAhead.
 	feedBatchSize   = 512 << 10
 	minFeedPageSize = 16 << 10
 	changeOverhead  = 64
