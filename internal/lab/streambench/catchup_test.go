@@ -74,7 +74,7 @@ func (b *bench) timeCatchUp(key string) (speed float64, _ error) {
 func (b *bench) keyAt(cell string) string {
 	for i := 0; ; i++ {
 		key := fmt.Sprint("probe-", i)
-		result, err := b.table.Put(b.Context(), key, nil)
+		result, err := b.table.Put(b.Context(), key, []byte("probe"))
 		if b.must(err); result.Cell == cell {
 			return key
 		}
