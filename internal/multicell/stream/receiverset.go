@@ -43,7 +43,11 @@ type Config struct {
 
 // Thresholds take the place of defaultWatchFrom, defaultPartitionRanges and defaultLogSize, so that a small simulation can
 // have watches and partitions, and a node's logs can go by its disk.
-type Thresholds struct{ WatchFrom, PartitionRanges, LogSize int }
+type Thresholds struct {
+	WatchFrom, PartitionRanges, LogSize int
+
+	StageFrom int // The bytes beyond which a segment is staged. Zero for one part's.
+}
 
 // A ReceiverSet runs the receivers and the keepers that belong on one node.
 type ReceiverSet struct {
@@ -76,6 +80,7 @@ const callKeeps = 10 * time.Second
 func NewReceiverSet(t *actor.Task, config Config) *ReceiverSet {
 	config.Memory = cmp.Or(config.Memory, defaultMemory)
 	config.WatchFrom = cmp.Or(config.WatchFrom, defaultWatchFrom)
+	config.StageFrom = cmp.Or(config.StageFrom, partSize)
 	config.PartitionRanges = cmp.Or(config.PartitionRanges, defaultPartitionRanges)
 	config.LogSize = cmp.Or(config.LogSize, defaultLogSize)
 	m := cmp.Or(config.SavedMap, new(fleet.Map))

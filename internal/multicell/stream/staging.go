@@ -56,7 +56,8 @@ func (s *stager) finish(t *actor.Task) (stagedSegment, error) {
 // expectSegment returns what a cut would take now, unless that is so little that it could go with its head. Workers store
 // their entries side by side already, and a stream that has any would only be held to an older watermark.
 func (r *receiver) expectSegment() stagedSegment {
-	if r.buffered() <= partSize || slices.ContainsFunc(r.members, func(m *member) bool { return len(m.partitions) > 0 }) {
+	least := r.receiverSet.config.StageFrom
+	if r.buffered() <= least || slices.ContainsFunc(r.members, func(m *member) bool { return len(m.partitions) > 0 }) {
 		return stagedSegment{}
 	}
 	c := r.planCut(stagedSegment{})
@@ -65,7 +66,7 @@ func (r *receiver) expectSegment() stagedSegment {
 		taken, _ := m.preview(c.through)
 		s.shipments = append(s.shipments, taken...)
 	}
-	if entryBytes(s.shipments) <= partSize {
+	if entryBytes(s.shipments) <= least {
 		return stagedSegment{}
 	}
 	number(s.shipments, r.record.Value.Number)
