@@ -417,6 +417,13 @@ func runModel(seed uint64, v variant, seen map[string]int) error {
 	if v.splitsSpans {
 		events = append(events, s.splitSpan)
 	}
+	if v.readsAhead { // A page holds dozens of writes.
+		events = append(events, func() {
+			for range 40 {
+				s.write()
+			}
+		})
+	}
 	for eagerness, i := 3+s.IntN(15), 0; i < 200; i++ {
 		switch n := s.IntN(20); {
 		case n < 3:

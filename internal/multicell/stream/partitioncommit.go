@@ -45,14 +45,19 @@ func (r *receiver) prepareAll(t *actor.Task, next *head, c cut) (all []*prepared
 }
 
 // notePartitions puts in a head what its workers have stored. They share no range, so they have given out the same numbers.
-func (r *receiver) notePartitions(t *actor.Task, next *head, prepared []*preparedPartition) {
-	lastNumber, slots := next.Number, 0
+func notePartitions(next *head, prepared []*preparedPartition) {
+	lastNumber := next.Number
 	next.Partitions = nil
 	for _, p := range prepared {
 		if p.news.Number > lastNumber {
 			next.Number, next.Partitions = max(next.Number, p.news.Number), append(next.Partitions, p.storedPartition)
 		}
 	}
+}
+
+// reserveSlots counts enough for every worker to be replaced, and for any division that is due.
+func (r *receiver) reserveSlots(t *actor.Task, next *head) {
+	slots := 0
 	for _, m := range r.members {
 		slots += len(m.partitions) + max(len(m.partitions), r.partitionsFor(m, t.Now()))
 	}
