@@ -24,9 +24,10 @@ type burden struct {
 
 	round time.Duration // What that segment's head took, if it was stored by itself, or zero.
 
-	// saturated says that every segment for divideAfter has left entries behind, for want of room.
+	// saturated says that every segment for divideAfter has left entries behind for want of room, and has not gained on the home.
 	saturated bool
 	fullSince moment
+	cutAt     time.Duration
 
 	carefulUntil, yieldUntil time.Duration
 }
@@ -47,8 +48,10 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	}
 }
 
-// noteCut is told whether a segment had to leave entries behind that it could otherwise have taken.
-func (b *burden) noteCut(full bool, now time.Duration) {
+// noteCut is told whether a segment had to leave entries behind that it could otherwise have taken, and how far it
+// moves the watermark.
+func (b *burden) noteCut(full bool, advance, now time.Duration) {
+	full, b.cutAt = full && advance < now-b.cutAt, now
 	if !full || !b.fullSince.known {
 		b.fullSince = moment{at: now, known: full}
 	}

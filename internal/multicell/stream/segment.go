@@ -86,7 +86,7 @@ func (r *receiver) takeCut(next *head, c cut, now time.Duration) (shipments []sh
 	if len(c.members) == 0 {
 		return nil
 	}
-	r.pace.burden.noteCut(c.full, now)
+	r.pace.burden.noteCut(c.full, c.through.Sub(next.Watermark), now)
 	for _, m := range c.members {
 		shipments = append(shipments, m.take(c.through)...)
 		shipments = append(shipments, m.advanceBackfill(now)...)

@@ -19,7 +19,7 @@ type stagedSegment struct {
 	through   kv.Timestamp
 	limit     int // The segmentLimit that it was cut to.
 	parts     int
-	took      time.Duration
+	took      time.Duration // After the last segment had been applied.
 }
 
 // A stager stages at most one segment.
@@ -36,9 +36,7 @@ func (r *receiver) startStaging(t *actor.Task) *stager {
 	s.task = t.Go(func(t *actor.Task) {
 		for !s.tooLate {
 			if s.staged = r.expectSegment(); len(s.staged.shipments) > 0 {
-				began := t.Now()
 				s.staged.parts, s.err = r.rows.stage(t, r.record.Value.Segment+1, encodeSegment(s.staged.shipments), r.pace.burden.partsAtOnce())
-				s.staged.took = t.Now() - began
 				return
 			}
 			t.Until(r.receiverSet.config.Interval/2, func() bool { return s.tooLate })
@@ -49,7 +47,9 @@ func (r *receiver) startStaging(t *actor.Task) *stager {
 
 func (s *stager) finish(t *actor.Task) (stagedSegment, error) {
 	s.tooLate = true
+	began := t.Now()
 	t.Until(actor.Forever, s.task.Ended)
+	s.staged.took = t.Now() - began
 	return s.staged, s.err
 }
 
