@@ -82,16 +82,6 @@ func (e *Evaluator) lacksShipment(all []Shipped) bool {
 type copyWriter struct {
 	*Evaluator
 	streamedKeys streamedKeys
-	onCopied     func(keyspace.Position)
-}
-
-// OnCopied has the Evaluator tell where each row and retry record lies that a stream brings.
-func (e *Evaluator) OnCopied(note func(keyspace.Position)) { e.copyWriter.onCopied = note }
-
-func (e *copyWriter) noteCopied(p keyspace.Position) {
-	if e.onCopied != nil {
-		e.onCopied(p)
-	}
 }
 
 type shipment struct {
@@ -159,13 +149,11 @@ func (e *copyWriter) take(effects *Effects) {
 		if !c.Superseded && e.bounds.Contains(e.bounds.Table, c.Position) {
 			c.Row.Expires = shiftExpiry(c.Row.Expires, e.batch.Meta.Span.KeptLead)
 			e.write(c)
-			e.noteCopied(c.Position)
 		}
 	}
 	for _, retry := range effects.Retries {
 		if e.bounds.Contains(e.bounds.Table, retry.Position) {
 			e.keep(e.shiftOutOfStream().apply(retry))
-			e.noteCopied(retry.Position)
 		}
 	}
 }
