@@ -36,7 +36,7 @@ On a 4 TB disk that is 53 hours of one full-size span. A log's range never split
 ## Plain writes
 
 A keeper pulled once in each round trip, and deflated and stored every entry, although the standby had it a moment later. A range now calls its keeper spare unless a write has waited within 2 s,
-its standby is 500 ms behind or missing, or its table has a lag limit. A spare keeper pulls twice a second, and gets no entries. The first write that waits wakes it, as it does for a span at rest.
+its standby is a second behind or missing, or its table has a lag limit. At 500 ms, a healthy stream with partitions woke it in 5 seeds of some 70. A spare keeper pulls twice a second, and gets no entries. The first write that waits wakes it, as it does for a span at rest.
 
 ## The checkers
 

@@ -79,7 +79,7 @@ const (
 	demandLasts = 2 * time.Second
 
 	// spareLag is how far behind a standby may be before the keeper copies plain writes too. A write that waits comes after those.
-	spareLag = 500 * time.Millisecond
+	spareLag = time.Second
 )
 
 func (e *Evaluator) needsKeeper() bool {
