@@ -127,6 +127,9 @@ func (l *loop) turn() (wake time.Duration) {
 	for range len(l.cpuProbe.samples) {
 		l.host.NoteCPU(<-l.cpuProbe.samples)
 	}
+	for range len(l.cpuProbe.machine.busy) {
+		l.intake.pacer.NoteBusy(<-l.cpuProbe.machine.busy)
+	}
 	l.takeRequests(began, queued)
 	wake = l.host.End()
 	for _, f := range l.afterTurn {
