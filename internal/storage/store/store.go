@@ -4,7 +4,7 @@
 // Pebble's own log is off, because the Raft log already holds every update.
 // Updates gather in a buffer for each replica, and are spilled into the tree in
 // sorted batches. After a crash each replica has a prefix of its updates, with its
-// applied index, and no update is there without every change of shape before it.
+// applied index, and no update is there without every earlier change of shape of its keys.
 // The rest is replayed.
 package store
 
