@@ -65,7 +65,7 @@ type Config struct {
 	ExitHelper    bool // Start the process of package exithelper. It is for a node that is alone in its process.
 
 	// NoPacedRounds starts a round of replication as soon as a request arrives, unless the node is overloaded. Callers that do not
-	// wait for their answers then save up to 10 ms, and on three busy nodes p99 is about halved. It is off because the node then
+	// wait for their answers then save up to 10 ms, or 4 on a machine that is nearly idle. It is off because the node then
 	// fills its cores at any load: see journal/3300-paced-rounds.md. Turn it on where latency matters and cores are spare.
 	NoPacedRounds bool
 
