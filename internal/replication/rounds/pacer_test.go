@@ -185,6 +185,7 @@ func TestTicksReturnAsSoonAsTheMachineIsBusy(t *testing.T) {
 	m := newModel(6000, 0)
 	m.runOnMachine(1, 32, 5*time.Second)
 	m.pacer.NoteBusy(1)
+	m.run(100 * time.Millisecond) // A tick begins only once two requests have come together.
 	if r := m.run(time.Second); r.rounds > 110 {
 		t.Errorf("%+v", r)
 	}
