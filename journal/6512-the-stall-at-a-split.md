@@ -31,6 +31,12 @@ Three nodes on 12 quiet cores took 110,000 writes a second for 36 s, with `--ran
 
 Those runs after it also had the small changes of [6510](6510-a-benchmark-that-names-its-limit.md). The median write took 8 ms. The target is 30 ms, which two of the six miss.
 
+## A test that was wrong
+
+The change shifted the simulation's schedules, and `TestFeedSeeds` then failed at seed 4: a consumer's last change of a key was older than its row.
+The trace showed the consumers caught up at 64.07 s, and a write, whose caller had given up seconds before, applied at 64.50 s. A slower consumer then got it from the feed.
+The test now reads the rows before and after its consumers catch up, and has them catch up again only if the rows changed meanwhile. Nobody else has checked that change yet.
+
 ## What remains
 
 What is left is the new range's election, and its clients' search for it. Neither was timed apart. Nor were 30 nodes, or the default layout's first split in thirds with its hand-overs, in whose runs the longest stall had been 20 to 86 ms.
