@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -33,7 +34,8 @@ func TestATaskBesideTheStoreIsLimited(t *testing.T) {
 	if !r.Fitness().Confines {
 		t.Skip("this user cannot limit I/O with cgroups here")
 	}
-	lease := r.startBesideStore("sleep 1000")
+	// At its rate, this one write would outlast the test's patience, and the task cannot die before it has ended.
+	lease := r.startBesideStore("dd if=/dev/zero of=f bs=250M count=1 oflag=direct & dd if=/dev/zero of=g bs=250M count=1 oflag=direct; sleep 1000")
 	r.await("a start", func() bool { return r.reportOf(lease).State == job.Running })
 	r.mu.Lock()
 	group, pid := r.runs[runID{lease.Task, lease.Epoch}].group(), r.runs[runID{lease.Task, lease.Epoch}].handle.Status().PID
@@ -47,6 +49,7 @@ func TestATaskBesideTheStoreIsLimited(t *testing.T) {
 			t.Errorf("%s holds %q, without %q: %v", name, text, part, err)
 		}
 	}
+	time.Sleep(2 * time.Second)
 	r.withdraw(lease)
 	r.await("the removal of its cgroups", func() bool { return len(existing(group)) == 0 })
 

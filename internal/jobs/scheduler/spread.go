@@ -35,6 +35,12 @@ func (s *Scheduler) keepSpreading(t *actor.Task) {
 func (s *Scheduler) spread(t *actor.Task, f *file, name string, tasks []adminapi.TaskStatus) {
 	spec, _ := f.Spec(name)
 	cells := slices.DeleteFunc(s.cellsIn(spec.Region), func(c string) bool { return s.shardRoutes.Into(c, f.ID) == 0 })
+	regionOf := func(name string) string { c, _ := s.shardRoutes.fleet.Cell(name); return c.Region }
+	inRegion := map[string]int{}
+	for _, task := range tasks {
+		inRegion[regionOf(task.Cell)]++
+	}
+	slices.SortStableFunc(cells, func(a, b string) int { return inRegion[regionOf(a)] - inRegion[regionOf(b)] })
 	moving, cells := f.Uneven(name, tasks, cells)
 	for _, c := range cells {
 		rooms, err := s.askRooms(t, c, []engine.Want{{Demand: engine.DemandOf(spec), Count: 1}}, patience)

@@ -1,6 +1,7 @@
 package cgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -62,4 +63,15 @@ func (g Group) limitIO(l IOLimits) error {
 		write(g.Unified, "io.max", fmt.Sprintf("%s rbps=%d wbps=%[2]d riops=%d wiops=%[3]d", l.Disk, l.BytesPerSecond, l.OpsPerSecond)),
 		write(g.IO, "blkio.throttle.read_bps_device", bytes), write(g.IO, "blkio.throttle.write_bps_device", bytes),
 		write(g.IO, "blkio.throttle.read_iops_device", ops), write(g.IO, "blkio.throttle.write_iops_device", ops))
+}
+
+// Hasten lifts the limits that could keep killed members from dying. An idle one may get no CPU for a minute, and none can
+// die while it waits for a write.
+func (g Group) Hasten(l Limits) {
+	if l.Idle {
+		write(cmp.Or(g.Unified, g.CPU), "cpu.idle", 0)
+		write(g.Unified, "cpu.weight", 100)
+		write(g.CPU, "cpu.shares", 1024)
+	}
+	g.limitIO(IOLimits{Disk: l.IO.Disk, BytesPerSecond: 1 << 40, OpsPerSecond: 1 << 30})
 }

@@ -43,7 +43,7 @@ func (p *part) spreads() bool {
 }
 
 // Uneven takes the status of all of a service's tasks. It returns a task of the cell that has the most, and those of some
-// cells that have at least two fewer, the emptiest first. It returns no cell while no task may be moved.
+// cells that have at least two fewer, the emptiest first and otherwise in their order. It returns no cell while no task may be moved.
 func (d *Shard) Uneven(name string, tasks []adminapi.TaskStatus, cells []string) (moving adminapi.TaskStatus, to []string) {
 	p := d.parts[name]
 	if p == nil || !p.spreads() || len(tasks) != p.Spec.Count || slices.ContainsFunc(tasks, p.unsettled) {
@@ -60,7 +60,7 @@ func (d *Shard) Uneven(name string, tasks []adminapi.TaskStatus, cells []string)
 	byCount := func(a, b string) int { return cmp.Or(counts[a]-counts[b], cmp.Compare(a, b)) }
 	fullest := slices.MaxFunc(slices.Collect(maps.Keys(counts)), byCount)
 	to = slices.DeleteFunc(slices.Clone(cells), func(c string) bool { return counts[c]+2 > counts[fullest] })
-	slices.SortFunc(to, byCount)
+	slices.SortStableFunc(to, func(a, b string) int { return counts[a] - counts[b] })
 	return last[fullest], to
 }
 
