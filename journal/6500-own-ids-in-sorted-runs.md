@@ -60,9 +60,17 @@ Three nodes on 12 quiet cores, with a million items and own ids, at 120,000 writ
 | Before, `43983dde` | 19,442; 22,551; 18,952 | 77; 696; 22 | 116; 95; 60 |
 | Runs, `84291472` | 26,302; 29,135; 28,493 | 16.1; 16.1; 15.4 | 20; 20; 14 |
 
-The stall is gone. We did not trace it, so which of 6110's suspects caused it is unknown.
+At that rate the stall is gone. We did not trace it, so which of 6110's suspects caused it is unknown.
 
-**The targets of 45,000 with own ids and 60,000 with dated ones are missed.** Nothing here was meant to make dated ids cheaper.
+The same cell at 200,000 writes a second for 25 s, with `f709b809`, which has other work on the event loop too. The two kinds of id took turns, and every answer was right.
+
+| | Writes per core-second | p99, ms | The longest stall, ms | Refused |
+| --- | --- | --- | --- | --- |
+| Own ids | 33,587; 31,410; 32,345 | 22; 117; 28 | 34; 151; 47 | None |
+| Dated ids | 31,215; 34,842; 36,861 | 1,122; 41; 614 | 130; 85; 1,350 | 50,775; none; 117,946 |
+
+**No run held that rate. The target of 45,000 with own ids is missed by 28%, and that of 60,000 with dated ones by 42%.** Own ids now cost 7% more than dated ones, so what is left is common to both.
+The store's benchmark accounts for 11 to 14 µs of about 30. The stalls and refusals with dated ids have no known cause. No earlier commit was run beside them, so they may be new.
 
 ## What lost
 *Measured* with the store's benchmark, three times, all six side by side. Each figure is µs of a cell's write.
