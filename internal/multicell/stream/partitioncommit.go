@@ -92,6 +92,9 @@ func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition) error
 			p.stuck = moment{}
 		}
 	})
+	if len(unapplied) > 0 { // Its own segments may all be empty, and it would then send one part at a time.
+		r.pace.burden.rate = max(r.pace.burden.rate, stored.Received)
+	}
 	return r.recoverPartitions(t, unapplied)
 }
 
