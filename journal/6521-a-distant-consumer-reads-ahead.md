@@ -22,7 +22,16 @@ Anything else drops the excerpts, and the part asks as before. The model takes e
 
 A part has one more excerpt on its way for each timely page, and one fewer for each that took over twice its quickest. A near part has none, and a feed has 32 at most.
 
-FIGURES
+## Figures
+
+One consumer, 80 ms away, caught up with 90 MB in one range, and checked each change. The programs took turns, on a host that withheld time.
+
+| | MB/s, with the start |
+| --- | --- |
+| Before | 3.2; 3.3; 3.3 |
+| With excerpts | 24.1; 19.3; 22.3 |
+
+With 300 MB, on a busy machine, it got 23.7. So **the target of 30 is missed**.
 
 ## What remains
 
