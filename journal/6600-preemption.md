@@ -41,15 +41,15 @@ All are from four cores of a host with a load average over 200, where a process 
 | --- | --- |
 | `BenchmarkPreempt`: 340 of 1,500 nodes, for tasks of 1, 4 and 32 cores; one run | 0.53 s, 0.12 s, 0.04 s. The target is 1 s. |
 | `BenchmarkPlace/fill`: 100,000 tasks in jobs of 1, 100 and 10,000, of up to 100 teams; one run | 18,600, 16,100 and 25,900 a second. With quotas, 12,000. The target is 7,500. |
-| `BenchmarkPlace/churn`: a full cell, in which 50 tasks end between passes; 60 rounds | **1,100, 4,400 and 670 a second, which misses it.** Before this work, single rounds on quieter cores gave 7,900, 20,000 and 11,000. |
+| `BenchmarkPlace/churn`: a full cell, in which 50 tasks end between passes; 60 rounds | **6,700, 12,100 and 4,900 a second, so two of three miss it.** That was at a load average near 100. Just before, the code without this work, and with one team, gave 13,200, 36,900 and 22,700. At the worst load it was 1,100, 4,400 and 670. |
 | Checkout's p99 at 2,000 writes a second on three storage nodes, for 6 s; twice each, in turn | 15.7 and 17.3 ms alone, 17.3 and 17.0 beside 12 spinning tasks, 18.4 and 19.8 beside 12 that write and sync. An earlier run had 16.9 alone and 22.0 spinning. |
 
 That earlier run also showed a mistake: a killed task took over a minute to die, for lack of CPU or behind its own slowed writes. Its limits are now lifted at the kill, and stops took under a second.
 
 ## What remains
 
-- **Compare `churn` with the last commit before this work, on a quiet machine.** How much of the miss is the host is not known.
-- The new stories have passed on one to four seeds, and the new sweeps on 8 and 4. No new test has run with the race detector. The drills, the console's browser tests and the runner's older tests have not run since.
+- **`churn` is two to five times slower than before.** How much is the code, the fairer mix of tasks or the host is not known. In its profile `Place` is a fifth, and check-ins and the rig's own work most of the rest.
+- The new stories have passed on one to four seeds, and the new sweeps on 8 and 4. No new test has run with the race detector. The drills, the console's browser tests and most of the runner's older tests have not run since.
 - A remote lease takes only free room. Its 7 s of patience and a grace of 10 s would not fit in 30 s anyway.
 - A new leader waits out 4.4 s of permits before it preempts for a lost task. If it comes just as the lease runs out, the task starts after about 29 s, with no slack.
 - Cgroups v2 is written but has not run: the test machine has v1. The network, and the fetching of files and images, are not limited.

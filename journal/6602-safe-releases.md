@@ -31,8 +31,7 @@ At first it also moved a task seconds after a restored home had recovered it, wh
 
 ## What remains
 
-- **The trial's script for this still failed** in its one run, on a starved host: 11 of 12 services were in every region after 45 s, against 2 before. Ties now go to the emptiest region, and that has not been
-  run against the script. If a new cell's first scheduler counts as a cold start, its minute of waiting is another cause.
+- The trial's script for this has passed once, since ties go to the emptiest region. Before that it failed its one run, with one service of 12 still out of a region after 45 s.
 - A move has no surge, and a large service evens out at one task in 10 s. Cells are evened out, and not regions.
 - Extra tasks start at the job's home, even if the service is spread.
 - `job promote` promotes whichever update waits. It cannot name a version.
