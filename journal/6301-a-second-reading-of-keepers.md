@@ -48,8 +48,29 @@ its standby is a second behind or missing, or its table has a lag limit. At 500 
 | The last failover overruled any silent keeper. | Only if a second cell is destroyed. |
 | `TestPerCellSeeds` checked no home if no cell was active, since seed 72. That is right, but left such runs unchecked. | It then fails a cell back, and checks again. |
 
+The search of recoveries now also takes a table's keepers away and back. One of its checks was wrong: it asked for the put of a basket that had been deleted before its span was given up (seed 630051).
+It now asks for that basket's order in its place, and for nothing if the basket had a ttl. Nobody else has checked that change.
+
+## The drill
+
+Three cells on four cores of a crowded machine, with 80 ms between regions. Each figure is from one run. Faults lasted 6 s, and `killed` also 60 s. No run lost an order, but the first could not be read back; see below.
+
+| | Measured | Target |
+| --- | --- | --- |
+| p99 of a durable `Place` | 205 ms, and 425 ms while the machine was most crowded | 250 ms |
+| Checkouts in the worst 5 s, with a cell killed, paused or cut off, or one link cut | 100% | 99% |
+| The slowest waiting write meanwhile; none failed | 735 ms | 1 s |
+| A lost region's carts and waiting writes work after | 11.5 s | 13 s |
+
+Plain writes took 272, 150 and 138 µs of CPU time with a keeper, against 205, 156 and 154 µs without, in alternate runs. That shows no difference beyond the noise.
+
 ## What remains
 
+- **The gate's 1,000 seeds are still owed.** 286 of `TestHastyKeeperSeeds` from 633001 ran on this entry's last code, and 1 failed. 260 from 631001 passed just before the change to a second.
+  Seed 633080 passes the bound on a process's turns. Two failovers had put many spans in one cell, and the calls were those of streams' partitions. It is not fixed.
+- Of the 27 stories, 23 ran on 25 seeds, and none on 100. The drill has not run on nine cells, with the race detector, or five times. CI plays it only once the gate is open.
+- **A cell that restarts while its keeper's cell is failed over is adopted, and its durable shard then needs a repair.** Without keepers it would simply have opened. The first run of `keeper-dies` showed that, and the scene now counts
+  such shards and repairs them, a step that no run has taken yet. The shard should be `unconfirmed` until the retired log has been compared, as it is for a retired standby. Fix this before the gate opens.
 - Jobs have no keepers.
 - After an adoption, a span's first keeper begins with a gap. Until the backfill ends, it confirms new writes, but no retry.
 - An unverified keeper that an operator accepts leaves an inventory without a demand for a repair, as an unverified standby does.
