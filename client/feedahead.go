@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -66,7 +67,10 @@ func (a *readAhead) note(page *changefeed.Page, answer *feedAnswer) (caughtUp bo
 	if a.backlog.End == 0 {
 		a.firstEnd = page.Backlog.End
 	}
+	// One page of small records must not make the next excerpts too long, since each that falls short costs a round trip.
+	before := cmp.Or(a.backlog.RecordsPerPage, page.Backlog.RecordsPerPage)
 	a.backlog = page.Backlog
+	a.backlog.RecordsPerPage = min(a.backlog.RecordsPerPage, before+1)
 	return page.Parts[0].NextRecord() > a.firstEnd
 }
 

@@ -31,7 +31,8 @@ One consumer, 80 ms away, caught up with 90 MB in one range, and checked each ch
 | Before | 3.2; 3.3; 3.3 |
 | With excerpts | 24.1; 19.3; 22.3 |
 
-With 300 MB, on a busy machine, it got 23.7. So **the target of 30 is missed**.
+With 300 MB, on a busy machine, it got 23.7. Each excerpt's length came from the last page alone, so probably many did not fit, and each of those costs a round trip.
+That length now grows by one record a page at most. It then got **42.4 and 41.9 MB/s** on that machine, whose load had fallen meanwhile. Those runs did not alternate with the old program.
 
 ## What remains
 
