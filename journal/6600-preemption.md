@@ -49,7 +49,7 @@ That earlier run also showed a mistake: a killed task took over a minute to die,
 ## What remains
 
 - **`churn` is two to five times slower than before.** How much is the code, the fairer mix of tasks or the host is not known. In its profile `Place` is a fifth, and check-ins and the rig's own work most of the rest.
-- The new stories have passed on one to four seeds, and the new sweeps on 8 and 4. No new test has run with the race detector. The drills, the console's browser tests and most of the runner's older tests have not run since.
+- The new stories have passed on one to four seeds, and the new sweeps on 8 and 4. No new test has run with the race detector. The drills and the console's browser tests have not run since.
 - A remote lease takes only free room. Its 7 s of patience and a grace of 10 s would not fit in 30 s anyway.
 - A new leader waits out 4.4 s of permits before it preempts for a lost task. If it comes just as the lease runs out, the task starts after about 29 s, with no slack.
 - Cgroups v2 is written but has not run: the test machine has v1. The network, and the fetching of files and images, are not limited.
