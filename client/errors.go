@@ -50,6 +50,13 @@ const (
 	codeUnknownInventory = "unknown_inventory"
 )
 
+// The limits by which a client refuses a call at once.
+const (
+	LimitThrottle = "client_throttle" // The range has been refusing calls, or is slow to answer them.
+	LimitCPU      = "client_cpu"      // The calling process is short of CPU.
+	LimitMemory   = "client_memory"   // The client holds all the pending calls that it may.
+)
+
 // An Error says why a call did not succeed, and whether anything changed.
 type Error struct {
 	Outcome   error  // ErrConditionFailed, ErrInvalid, ErrRefused or ErrUnknown.
@@ -59,6 +66,9 @@ type Error struct {
 
 	// RetryAfter is set if the call was refused for load. A retry any sooner only adds to it.
 	RetryAfter time.Duration
+
+	// ClientLimit is set if the client refused the call for load by itself: [LimitThrottle], [LimitCPU] or [LimitMemory].
+	ClientLimit string
 
 	// With ErrSoldOut, Item has only Available units that are in no cart. An unknown item is named here too.
 	Item      string
@@ -108,6 +118,7 @@ var (
 	reasonSilence     = reason{code: codeTimeout, message: "no answer came"}
 	reasonUnconfirmed = reason{code: codeTimeout, message: "no word came that the standby has the write"}
 	reasonOverloaded  = reason{code: kv.Overloaded.String(), message: usualDetail[kv.Overloaded]}
+	reasonShortOfCPU  = reason{code: kv.Overloaded.String(), message: "the calling process is short of CPU"}
 	reasonNoLeader    = reason{code: kv.NoQuorum.String(), message: "the range has no leader"}
 )
 

@@ -27,7 +27,7 @@ const (
 	// maxFeedRequests bounds those on their way. Half are kept for the parts that answer, so a dead cell holds up no other.
 	maxFeedRequests = 512
 
-	// feedBatchSize ends a batch. The pages on their way come to a few times as much.
+	// feedBatchSize ends a batch. The pages on their way come to a few times as much, apart from those of readAhead.
 	feedBatchSize   = 512 << 10
 	minFeedPageSize = 16 << 10
 	changeOverhead  = 64
@@ -94,7 +94,7 @@ type Feed struct {
 	err          error // It ends the feed.
 }
 
-// A feedPart has at most one request on its way, whose callback sets result and err.
+// A feedPart waits for at most one request, whose callback sets the feedAnswer.
 type feedPart struct {
 	changefeed.Part
 	asking   bool
@@ -104,8 +104,15 @@ type feedPart struct {
 	caughtUp bool  // It has reached the end at some time.
 	stalled  error // Of its last request.
 
+	ahead   readAhead
+	excerpt *excerptRequest // The request, unless it is the part's own.
+	feedAnswer
+}
+
+type feedAnswer struct {
 	result Result
 	err    error
+	took   time.Duration
 }
 
 // Changes opens the table's change feed, which `cellstone table create --feed` or `table alter --feed` turns on. With no
@@ -201,7 +208,9 @@ func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
 			continue
 		}
 		page, err := p.page()
-		f.take(p, &page, err, &batch)
+		if f.take(p, &page, err, &batch); len(p.ahead.excerpts) > 0 && f.err == nil {
+			f.send(p, changefeed.MaxPageSize) // Its next page may have come already.
+		}
 		for i := range page.Changes {
 			size += len(page.Changes[i].Key) + len(page.Changes[i].Value) + changeOverhead
 		}
@@ -253,8 +262,12 @@ func (f *Feed) send(p *feedPart, pageSize int) {
 	}
 	p.asking = true
 	f.asking++
+	if f.awaitExcerpt(p) {
+		return
+	}
+	sent := time.Now()
 	f.table.Start(context.Background(), []Op{{op: p.Request(pageSize)}}, []Option{class}, func(result Result, err error) {
-		p.result, p.err = result, err
+		p.feedAnswer = feedAnswer{result, err, time.Since(sent)}
 		f.answers <- p
 	})
 }
@@ -291,6 +304,13 @@ func (p *feedPart) page() (changefeed.Page, error) {
 		rest, after, _ := p.result.Cursor.parse() // The client has just made it.
 		result.Items = append(result.Items, kv.Item{Key: after, Value: rest.Encode()})
 	}
+	if p.excerpt != nil {
+		page, ok := p.AdvanceBy(p.excerpt.Excerpt, &result)
+		if !ok {
+			page.Parts = []changefeed.Part{p.Part}
+		}
+		return page, nil
+	}
 	page, err := p.Advance(&result)
 	if err != nil {
 		return changefeed.Page{}, feedError(err)
@@ -302,6 +322,7 @@ func (p *feedPart) page() (changefeed.Page, error) {
 func (f *Feed) take(p *feedPart, page *changefeed.Page, err error, batch *ChangeBatch) {
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Outcome != ErrInvalid && !endsForGood(failure) {
 		p.stalled, p.due = err, time.Now().Add(max(feedRetryPause, failure.RetryAfter))
+		p.ahead = readAhead{}
 		f.replace(p, changefeed.Cursor{p.Part})
 		return
 	}
@@ -322,8 +343,9 @@ func (f *Feed) take(p *feedPart, page *changefeed.Page, err error, batch *Change
 		p.pause = min(max(minFeedPause, 2*p.pause), maxFeedPause)
 	}
 	p.stalled, p.due, p.behind = nil, time.Now().Add(p.pause), !page.CaughtUp && len(page.Changes) > 0
+	caughtUp := p.ahead.note(page, &p.feedAnswer) || page.CaughtUp
 	f.replace(p, page.Parts)
-	p.caughtUp = p.caughtUp || page.CaughtUp
+	p.caughtUp = p.caughtUp || caughtUp
 }
 
 func endsForGood(failure *Error) bool {
@@ -335,7 +357,7 @@ func endsForGood(failure *Error) bool {
 func (f *Feed) replace(p *feedPart, successors changefeed.Cursor) {
 	f.asking--
 	last := len(successors) - 1
-	p.Part, p.asking, p.result = successors[last], false, Result{}
+	p.Part, p.asking, p.excerpt, p.result = successors[last], false, nil, Result{}
 	for _, part := range successors[:last] {
 		f.parts = append(f.parts, &feedPart{Part: part, caughtUp: p.caughtUp})
 	}

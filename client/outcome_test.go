@@ -193,7 +193,7 @@ func TestStuckRangeCannotTakeAllTheMemory(t *testing.T) {
 		f.pause("a")
 		startBurst(t.Context(), table, keyIn(0, half-1), 2000)
 		_, err := table.Add(t.Context(), keyIn(0, half-1), 1)
-		wantError(t, err, ErrRefused, codeClientFull)
+		want(t, "the limit", wantError(t, err, ErrRefused, codeClientFull).ClientLimit, LimitMemory)
 		startBurst(t.Context(), table, keyIn(half, end), 200).mustSucceed(t)
 	})
 }

@@ -162,27 +162,30 @@ type admission struct {
 	congestedUntil atomic.Int64 // As the time since router.created. See congestion.go.
 }
 
-// refuses reports whether a new call would only add to an overload. It does not need the lock.
-func (q *rangeQueue) refuses(position keyspace.Position, interactive bool, now time.Time) bool {
+// refusal returns why a new call would only add to an overload, or nil. It does not need the lock.
+func (q *rangeQueue) refusal(position keyspace.Position, interactive bool, now time.Time) *reason {
 	a := &q.admission
 	if a.full.Load() {
-		return true
+		return &reasonOverloaded
 	}
 	if !interactive {
-		return false
+		return nil
 	}
 	if t := a.throttle.Load(); t != nil && t.refuses(position, a.active.Load(), now) {
-		return true
+		return &reasonOverloaded
 	}
 	if q.kind.finishes() {
-		return false // The limits below are shared with the new carts, which must give way.
+		return nil // The limits below are shared with the new carts, which must give way.
 	}
 	r := q.router
 	pending := r.pendingCalls.Load()
 	if pending >= congestedLimit && q.isCongested(now) && q.hasShareOfCongestedLimit() {
-		return true
+		return &reasonOverloaded
 	}
-	return r.runQueue.refuses(pending, now.Sub(r.created))
+	if r.runQueue.refuses(pending, now.Sub(r.created)) {
+		return &reasonShortOfCPU
+	}
+	return nil
 }
 
 func (q *rangeQueue) publishLoad(now time.Time) {

@@ -25,7 +25,7 @@ func refusedWithin(t *testing.T, table *Table, d, timeout time.Duration) (refuse
 		began := time.Now()
 		table.Start(ctx, []Op{Add("k", 1)}, nil, func(_ Result, err error) {
 			if err != nil && time.Since(began) == 0 {
-				wantError(t, err, ErrRefused, "overloaded")
+				want(t, "the limit", wantError(t, err, ErrRefused, "overloaded").ClientLimit, LimitCPU)
 				count.Add(1)
 			}
 		})

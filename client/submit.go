@@ -83,8 +83,8 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	}
 	interactive := deadline.Sub(now) <= interactiveTimeout
 	// This comes before the call is made, because a refusal must cost much less than a success.
-	if q.refuses(position, interactive, now) {
-		return nil, refusedAtOnce(&reasonOverloaded)
+	if why := q.refusal(position, interactive, now); why != nil {
+		return nil, refusedAtOnce(why)
 	}
 
 	c := r.spareCalls.Get().(*call)
@@ -153,6 +153,14 @@ func refusedAtOnce(why *reason) error {
 	err := why.as(ErrRefused)
 	if why.code == reasonOverloaded.code {
 		err.RetryAfter = minBackoff
+	}
+	switch why {
+	case &reasonOverloaded:
+		err.ClientLimit = LimitThrottle
+	case &reasonShortOfCPU:
+		err.ClientLimit = LimitCPU
+	case &reasonFull:
+		err.ClientLimit = LimitMemory
 	}
 	return err
 }

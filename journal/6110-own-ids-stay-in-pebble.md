@@ -1,6 +1,6 @@
 # Callers' own ids stay in Pebble, and retry files take dated ids only
 
-- Date: 2027-01-10. Status: current. It replaces [3840](3840-undated-request-ids-leave-pebble.md).
+- Date: 2027-01-10. Status: replaced by [6500](6500-own-ids-in-sorted-runs.md), except for its last three decisions. It replaced [3840](3840-undated-request-ids-leave-pebble.md).
 - Repeat: `go test ./internal/storage/store -run - -bench Checkout -benchtime 3000000x`, with and without `-dated`.
 
 ## The problem

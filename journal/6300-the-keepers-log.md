@@ -58,6 +58,8 @@ A table with no keeper runs none of this. Plain writes to one with `--keeper` to
 
 ## What remains
 
+[6301](6301-a-second-reading-of-keepers.md) has since dealt with all of these.
+
 - A keeper has no watches and no partitions. It pulls every range of a busy span in each round trip, and stores them all in its head. That should do for some hundreds of ranges, and has not been run with that many.
 - 4 GiB is under an hour of a full-size span with no standby, and its backfill can take longer. Writes that wait then stall, as they did before.
 - A new log is unverified until it has reached its home, since an absent head cannot be told from a restore.

@@ -890,4 +890,3 @@ From 6000 and 6200 come the last known losses, from 6100 the return of the work 
 | [6331](6331-round-a-cut-between-cells.md) | Round a cut between two cells |
 | [6400](6400-the-outside-checker-joins-the-project.md) | The outside checker joins the project, and checks the merge |
 | [6401](6401-independent-tests-of-durable-carts-and-clocks.md) | Independent tests of durable carts, clocks, cuts and restores |
-| [6402](6402-work-that-is-kept-in-the-history.md) | Work that is kept in the history |

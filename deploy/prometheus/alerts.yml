@@ -74,7 +74,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A keeper's log in {{ $labels.cell }} is over half full, because its span has no working standby. Once it is full, writes that wait stall. See: cellstone spans"
+          summary: "A keeper's log in {{ $labels.cell }} has passed 2 GiB, because its span has no working standby. Once it is full, writes that wait stall. See: cellstone spans"
       - alert: CellstoneNoRoomForFailover
         expr: max by (lost) (cellstone_failover_room{room="no"})
         for: 10m

@@ -67,7 +67,7 @@ func (g Grant) May(need adminapi.Need) bool {
 	case need == adminapi.NeedLook:
 		return slices.ContainsFunc(g.Roles, func(r Role) bool { return r != RoleJoin })
 	case need == adminapi.NeedJobs:
-		return g.has(RoleJobs) || g.has(RoleAdmin)
+		return g.has(RoleJobs) || g.has(RoleAdmin) || len(named(g.Roles, teamPrefix)) > 0
 	case need == adminapi.NeedAdmin:
 		return g.has(RoleAdmin)
 	}
@@ -92,6 +92,15 @@ func (g Grant) Tables() job.TableAccess {
 		}
 	}
 	return tables
+}
+
+// Scope returns which jobs the grant may run and change, if it meets NeedJobs.
+func (g Grant) Scope() job.Scope {
+	scope := job.Scope{Pools: named(g.Roles, poolPrefix)}
+	if !g.has(RoleJobs) && !g.has(RoleAdmin) {
+		scope.Teams = named(g.Roles, teamPrefix)
+	}
+	return scope
 }
 
 // MayRead reports whether the grant may read a table.

@@ -20,6 +20,8 @@ type Keyring struct {
 	Jobs     []Removal `json:"jobs,omitempty"`     // Likewise.
 	Signers  []Signer  `json:"signers,omitempty"`  // In order of node.
 	Secrets  []Secret  `json:"secrets,omitempty"`  // In order of name.
+	Pools    []Pool    `json:"pools,omitempty"`    // Likewise.
+	Quotas   []Quota   `json:"quotas,omitempty"`   // In order of team.
 }
 
 // A Removal shuts out the certificates that a node or a cell has had so far, or the tokens of a job's tasks.
@@ -45,6 +47,8 @@ func (k Keyring) Merge(other Keyring) Keyring {
 		Jobs:     union(k.Jobs, other.Jobs, byName, byName),
 		Signers:  union(k.Signers, other.Signers, byNode, latestFirst),
 		Secrets:  union(k.Secrets, other.Secrets, bySecretName, lastChangedFirst),
+		Pools:    union(k.Pools, other.Pools, byPoolName, lastPoolFirst),
+		Quotas:   union(k.Quotas, other.Quotas, byTeam, lastQuotaFirst),
 	}
 }
 
@@ -109,6 +113,8 @@ func (k Keyring) Since(old Keyring) Keyring {
 		Jobs:     changed(k.Jobs, old.Jobs, byName, byName),
 		Signers:  changed(k.Signers, old.Signers, byNode, latestFirst),
 		Secrets:  changed(k.Secrets, old.Secrets, bySecretName, lastChangedFirst),
+		Pools:    changed(k.Pools, old.Pools, byPoolName, lastPoolFirst),
+		Quotas:   changed(k.Quotas, old.Quotas, byTeam, lastQuotaFirst),
 	}
 }
 
@@ -129,7 +135,7 @@ func (k Keyring) WithoutExpired(before time.Time) Keyring {
 
 // Empty reports whether the keyring holds nothing.
 func (k Keyring) Empty() bool {
-	return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers)+len(k.Secrets) == 0
+	return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers)+len(k.Secrets)+len(k.Pools)+len(k.Quotas) == 0
 }
 
 // Digest tells two keyrings apart without sending either.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 var epoch = time.Unix(1_800_000_000, 0).UTC()
@@ -23,8 +25,17 @@ func keyrings() *rapid.Generator[Keyring] {
 	secrets := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Secret {
 		return Secret{Name: name.Draw(t, "secret"), Changed: moment.Draw(t, "changed"), Sealed: rapid.SampledFrom([][]byte{nil, {1}, {2}}).Draw(t, "sealed")}
 	}))
+	pools := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Pool {
+		return Pool{name.Draw(t, "pool"), moment.Draw(t, "changed"), rapid.Bool().Draw(t, "open")}
+	}))
+	quotas := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Quota {
+		return Quota{name.Draw(t, "team"), moment.Draw(t, "changed"), job.Quota{MaxPriority: rapid.Ptr(rapid.IntRange(0, 1), true).Draw(t, "priority")}}
+	}))
 	return rapid.Custom(func(t *rapid.T) Keyring {
-		return Keyring{}.Merge(Keyring{tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers"), secrets.Draw(t, "secrets")})
+		return Keyring{}.Merge(Keyring{
+			tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers"), secrets.Draw(t, "secrets"),
+			pools.Draw(t, "pools"), quotas.Draw(t, "quotas"),
+		})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Role is one thing that a token is good for.
@@ -31,13 +32,37 @@ func Read(table string) Role { return Role("read:" + table) }
 // Write returns the role that reads and writes a table.
 func Write(table string) Role { return Role("write:" + table) }
 
+// These begin the roles that limit which jobs a token may run: RoleJobs for one team, and a pool that its jobs may use.
+const (
+	teamPrefix = "jobs:"
+	poolPrefix = "pool:"
+)
+
+// InPool returns the role that limits a token's jobs to a pool, and to any others that it names.
+func InPool(pool string) Role { return Role(poolPrefix + pool) }
+
+// named returns what follows a prefix in some roles.
+func named(roles []Role, prefix string) (names []string) {
+	for _, role := range roles {
+		if name, ok := strings.CutPrefix(string(role), prefix); ok {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // ParseRoles returns the roles of one token. The error is fit to show a user.
 func ParseRoles(texts []string) (roles []Role, err error) {
 	for _, text := range texts {
 		verb, table, _ := strings.Cut(text, ":")
 		onTable := (verb == "read" || verb == "write") && (table == AllTables || IsName(table))
-		if !onTable && !slices.Contains([]Role{RoleLook, RoleJobs, RoleAdmin, RoleJoin}, Role(text)) {
-			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, admin or join, and not %.80q", text)
+		onTeam := verb+":" == teamPrefix && job.CheckTeam(table) == nil
+		if verb+":" == poolPrefix {
+			if err := job.CheckPool(table); err != nil {
+				return nil, err
+			}
+		} else if !onTable && !onTeam && !slices.Contains([]Role{RoleLook, RoleJobs, RoleAdmin, RoleJoin}, Role(text)) {
+			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, jobs:TEAM, pool:POOL, admin or join, and not %.80q", text)
 		}
 		roles = append(roles, Role(text))
 	}
@@ -46,6 +71,8 @@ func ParseRoles(texts []string) (roles []Role, err error) {
 		return nil, fmt.Errorf("a token has 1 to %d roles, not %d", maxRoles, len(roles))
 	case len(roles) > 1 && slices.Contains(roles, RoleJoin):
 		return nil, fmt.Errorf("a token with the role %s has no other, since a client must not be able to become a node", RoleJoin)
+	case len(named(roles, poolPrefix)) > 0 && (slices.Contains(roles, RoleAdmin) || !(Grant{Roles: roles}).May(adminapi.NeedJobs)):
+		return nil, fmt.Errorf("a pool limits the role %s or %sTEAM, and never an admin", RoleJobs, teamPrefix)
 	}
 	return roles, nil
 }

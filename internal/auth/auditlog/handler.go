@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -58,13 +59,13 @@ func namesSecret(subject string) bool {
 // describe sums a request up. It leaves out nested objects, since a job's spec may hold secrets.
 func describe(body []byte) (subject, detail string) {
 	var named struct {
-		Name, Node, Cell, Domain string
-		Spec                     struct{ Name string }
+		Name, Node, Cell, Domain, Team string
+		Spec                           struct{ Name string }
 	}
 	var fields map[string]any
 	json.Unmarshal(body, &named)
 	json.Unmarshal(body, &fields)
-	subject = subjectOf(named.Spec.Name, named.Name, named.Node, named.Cell, named.Domain)
+	subject = subjectOf(named.Spec.Name, named.Name, named.Node, named.Cell, named.Domain, named.Team)
 	var details []string
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
 		if text := phrase(key, fields[key]); text != "" && clip(text, maxDetail) != key+"="+subject && !slices.Contains(noise, key) {
@@ -88,7 +89,7 @@ func phrase(key string, value any) string {
 		if name, ok := strings.CutSuffix(key, "_ns"); ok {
 			return fmt.Sprintf("%s=%v", name, time.Duration(value))
 		}
-		return fmt.Sprintf("%s=%.0f", key, value)
+		return key + "=" + strconv.FormatFloat(value, 'f', -1, 64)
 	case []any:
 		if slices.ContainsFunc(value, func(v any) bool { _, text := v.(string); return !text }) {
 			return ""

@@ -67,6 +67,9 @@ func (p *Credentials) Save(path string) error {
 }
 
 // encode returns PEM. The key may be nil.
+// RootPEM returns the authority's certificate, as its file has it.
+func (p *Credentials) RootPEM() []byte { return encode(nil, p.Root.Raw) }
+
 func encode(key crypto.PrivateKey, certs ...[]byte) (text []byte) {
 	for _, der := range certs {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)

@@ -61,6 +61,11 @@ func (w *Manager) TaskToken(claims fence.Claims, revocations int) string {
 	return w.creds.Load().Endorse(fmt.Sprint(claims.Encode(), ".", generation))
 }
 
+// IsValid reports whether the token with a hash is, as far as this node knows. No hash stands for one that cannot be revoked.
+func (w *Manager) IsValid(tokenHash string) bool {
+	return w.ring.upholds(access.Basis{Token: tokenHash})
+}
+
 // Revocations returns how often the tokens of a job's tasks have been revoked, as far as this node knows.
 func (w *Manager) Revocations(job string) int { return w.ring.get().JobNow(job).Generation }
 

@@ -158,6 +158,14 @@ func (w *Manager) Dial(ctx context.Context, addr string) (net.Conn, error) { ret
 // SpeaksTLS reports whether every connection must.
 func (w *Manager) SpeaksTLS() bool { return !w.cfg.Insecure }
 
+// AuthorityPEM returns the authority's certificate, or nil without TLS.
+func (w *Manager) AuthorityPEM() []byte {
+	if creds := w.creds.Load(); creds != nil {
+		return creds.RootPEM()
+	}
+	return nil
+}
+
 // Expiry returns when the node's certificate runs out, or the zero time without TLS.
 func (w *Manager) Expiry() time.Time {
 	if !w.SpeaksTLS() {

@@ -136,11 +136,15 @@ func (w *Manager) deleteSecret(ctx context.Context, req adminapi.SecretName) (ad
 	})
 }
 
-// changeSecret dates a change after the last one that this node knows of, whatever the clocks say.
+// dateAfter dates a change after the last one that this node knows of, whatever the clocks say.
+func (w *Manager) dateAfter(last time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{w.cfg.Now().UTC(), last.Add(time.Microsecond)}, time.Time.Compare)
+}
+
 func (w *Manager) changeSecret(ctx context.Context, name string, change func(*access.Secret) error) (adminapi.SecretChange, error) {
 	w.changing.Lock()
 	secret := w.ring.get().Secret(name)
-	secret.Changed = slices.MaxFunc([]time.Time{w.cfg.Now().UTC(), secret.Changed.Add(time.Microsecond)}, time.Time.Compare)
+	secret.Changed = w.dateAfter(secret.Changed)
 	err := change(&secret)
 	news := access.Keyring{Secrets: []access.Secret{secret}}
 	if err == nil {

@@ -45,6 +45,7 @@ func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 		Elections:   c.m.Ledger.Totals.Elections,
 		Problems:    s.problems.list(),
 	}
+	status.StandingWords = s.standingWords()
 	status.Cells[0].StoppedRanges = s.problems.stoppedRanges
 	status.Cells[0].UnseenRanges = s.problems.unreported + s.problems.cutOff
 	if quorum {

@@ -62,6 +62,7 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 		"create-table":               change(m, core.CreateTable),
 		"ensure-table":               change(m, core.EnsureTable),
 		adminapi.MethodMaintain.Name: change(m, core.Maintain),
+		adminapi.MethodTakeWord.Name: change(m, core.TakeWord),
 		adminapi.MethodDrain.Name:    change(m, func(c core, _ time.Time, req adminapi.DrainRequest) (*cell.Delta, error) { return c.Drain(req) }),
 		"remove":                     change(m, core.Remove),
 

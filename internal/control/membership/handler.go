@@ -45,6 +45,7 @@ func (m *Member) Handler() http.Handler {
 		forward(m, adminapi.MethodDrain),
 		adminapi.MethodRemove.Serve(m.remove),
 		forward(m, adminapi.MethodMaintain),
+		forward(m, adminapi.MethodTakeWord),
 		adminapi.MethodAdvance.Serve(func(_ context.Context, to release.Stage) (none, error) { return nil, m.Advance(to) }),
 		adminapi.MethodWaits.Serve(m.waits),
 		adminapi.MethodTrust.Serve(m.trust),

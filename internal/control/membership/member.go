@@ -69,6 +69,10 @@ type Plane interface {
 	// VouchForDisk says that the node has the disk that its last process had. It returns false if the plane knows better.
 	VouchForDisk(ctx context.Context) (bool, error)
 
+	// WordWitnesses returns the addresses to ask for the time now, and whether there will be no more. HearWordWitnesses takes the answers.
+	WordWitnesses(ctx context.Context) (addrs []string, over bool)
+	HearWordWitnesses(times []time.Time)
+
 	// Withdraw is called before Start, if at all. The replicas then take no part in their ranges.
 	Withdraw()
 
@@ -115,6 +119,9 @@ type Config struct {
 	Policy placement.Policy
 
 	Now func() time.Time // The machine's wall clock. Nil for the real one.
+
+	// Stolen, if set, returns the time of adminapi.Usage.StolenSeconds.
+	Stolen func() time.Duration
 }
 
 // ErrMisconfigured is wrapped by every error that only a person can put right,
@@ -284,6 +291,7 @@ func (m *Member) takePart(life context.Context) error {
 	group.Go(func() error { return m.settleFleet(ctx) })
 	group.Go(func() error { return m.settleClockSecret(ctx) })
 	group.Go(func() error { return m.checkDirectory(ctx) })
+	group.Go(func() error { return m.askWordWitnesses(ctx) })
 	group.Go(func() error { return m.resumeFounding(ctx) })
 	defer group.Wait() // Its error is the cause below. The replicas must fall silent without waiting for the rest.
 	<-ctx.Done()

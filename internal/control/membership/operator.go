@@ -206,7 +206,11 @@ func (m *Member) usage(context.Context, none) (adminapi.Usage, error) {
 		return adminapi.Usage{}, err
 	}
 	cpu := time.Duration(used.Utime.Nano() + used.Stime.Nano())
-	return adminapi.Usage{Node: m.cfg.Name, PID: os.Getpid(), CPUSeconds: cpu.Seconds(), RSSBytes: residentBytes()}, nil
+	usage := adminapi.Usage{Node: m.cfg.Name, PID: os.Getpid(), CPUSeconds: cpu.Seconds(), RSSBytes: residentBytes()}
+	if m.cfg.Stolen != nil {
+		usage.StolenSeconds = m.cfg.Stolen().Seconds()
+	}
+	return usage, nil
 }
 
 // residentBytes returns zero where there is no /proc.

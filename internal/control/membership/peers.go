@@ -95,6 +95,7 @@ type greeting struct {
 	Addresses  []address    `json:"addresses,omitempty"` // Its own, and the metadata range's.
 
 	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"` // See Member.sharedEpoch.
+	CellTime   time.Time       `json:"cell_time,omitzero"`    // Zero unless it is agreed.
 }
 
 type address struct {
@@ -113,6 +114,9 @@ func (m *Member) greeting() greeting {
 	g.CellID, g.Node, g.Version = current.CellID, m.self, current.Version
 	g.Settings = settingsOf(current)
 	g.TrustEpoch = m.sharedEpoch()
+	if now, agreed := m.plane.CellTime(); agreed {
+		g.CellTime = now
+	}
 	if g.Controller, g.Term = m.plane.Group(); g.Controller == 0 {
 		g.Controller, g.Term = m.finder.inTouch(), 0
 	}

@@ -13,7 +13,7 @@ import (
 // describe says how far a loan has come, and what it waits for.
 func (v view) describe(l loan) adminapi.Loan {
 	d := adminapi.Loan{
-		Name: l.Name, ID: l.ID, State: adminapi.Returned, From: cell.PoolBatch, To: cell.PoolCheckout, Nodes: l.Nodes,
+		Name: l.Name, ID: l.ID, State: adminapi.Returned, From: cell.PoolBatch, To: cell.PoolCheckout, Nodes: l.Nodes, CPU: l.CPU,
 		Grace: adminapi.MillisOf(l.Grace), Began: time.UnixMicro(int64(l.Began)).UTC(), Ends: time.UnixMicro(int64(l.ends())).UTC(),
 	}
 	if l.Stage == returned {
@@ -26,7 +26,12 @@ func (v view) describe(l loan) adminapi.Loan {
 		d.State, d.Lent = adminapi.Returning, len(those(d.Members, func(m adminapi.LoanMember) bool { return m.Pool == cell.PoolCheckout }))
 		d.WaitsFor = v.returnWaits(l, d.Members)
 	}
-	if d.State == adminapi.Active && d.Lent < l.Nodes {
+	for _, m := range d.Members {
+		if l.CPU > 0 && m.State == adminapi.Active {
+			d.LentCPU += m.CPU
+		}
+	}
+	if d.State == adminapi.Active && (d.Lent < l.Nodes || d.LentCPU < l.CPU) {
 		d.State, d.WaitsFor = adminapi.Lending, v.lendingWaits(l, d.Members)
 	}
 	return d
@@ -60,6 +65,8 @@ func (v view) lendingWaits(l loan, members []adminapi.LoanMember) string {
 			waits = append(waits, fmt.Sprintf("%s in place of %s's", count(lacks, "spare node"), c.name))
 		}
 	}
+	missing := v.coresMissing(l)
+	waits = append(waits, when(missing > 0, "spare nodes with %v more cores", missing))
 	return join(waits, unheard)
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
@@ -53,6 +54,7 @@ type loan struct {
 	ID    string        `json:"id"`
 	Name  string        `json:"name"`
 	Nodes int           `json:"nodes"`
+	CPU   job.CPU       `json:"cpu,omitempty"` // If it is set, Nodes rises until they have so much. See cores.go.
 	For   time.Duration `json:"for_ns"`
 	Grace time.Duration `json:"grace_ns"`
 	Began kv.Timestamp  `json:"began"`

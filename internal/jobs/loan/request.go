@@ -35,7 +35,9 @@ func Check(req adminapi.LoanRequest) error {
 		return bad("a pool cannot lend to itself")
 	case req.From != cell.PoolBatch:
 		return bad("%s nodes hold replicas, so only %s can lend", req.From, cell.PoolBatch)
-	case req.Nodes < 1:
+	case req.CPU < 0 || req.CPU > 0 && req.Nodes != 0:
+		return bad("a loan is of some nodes or of some cores, and not of both")
+	case req.Nodes < 1 && req.CPU == 0:
 		return bad("a loan is of 1 node or more, not %d", req.Nodes)
 	case req.For <= 0 || req.For > adminapi.MillisOf(maxDuration):
 		return bad("a loan lasts for more than no time, and for at most %d days", maxDuration/(24*time.Hour))
@@ -51,7 +53,7 @@ func Check(req adminapi.LoanRequest) error {
 // earlier loan stands in its way.
 func (ls list) answered(req adminapi.LoanRequest) (l loan, found bool, err error) {
 	same := func(l loan) bool {
-		return l.Name == req.Name && l.Nodes == req.Nodes && l.For == req.For.Duration() && l.Grace == req.Grace.Duration()
+		return l.Name == req.Name && l.CPU == req.CPU && (l.CPU > 0 || l.Nodes == req.Nodes) && l.For == req.For.Duration() && l.Grace == req.Grace.Duration()
 	}
 	l, found = ls.last(func(l loan) bool { return l.answers(req.ID) })
 	if found && !same(l) {
@@ -64,7 +66,7 @@ func (ls list) answered(req adminapi.LoanRequest) (l loan, found bool, err error
 		return l, false, adminapi.Errorf(adminapi.Refused, "loan_exists", "an earlier loan named %s is still being returned", l.Name).
 			Advise("`cellstone loan return %s --wait` waits for it.", l.Name)
 	case found && !same(l):
-		return l, false, adminapi.Errorf(adminapi.Refused, "loan_exists", "%s is open on other terms: %s for %v, with a grace of %v", l.Name, count(l.Nodes, "node"), l.For, l.Grace).
+		return l, false, adminapi.Errorf(adminapi.Refused, "loan_exists", "%s is open on other terms: %s for %v, with a grace of %v", l.Name, l.size(), l.For, l.Grace).
 			Advise("Return it first, or make a second loan under another name.")
 	case !found && len(ls.open()) >= maxOpen:
 		return l, false, adminapi.Errorf(adminapi.Refused, "too_many_loans", "%d loans are open, which is the limit", maxOpen)
@@ -76,6 +78,9 @@ func (ls list) answered(req adminapi.LoanRequest) (l loan, found bool, err error
 func (v view) grant(loans list, req adminapi.LoanRequest) (loan, error) {
 	l := loan{ID: req.ID, Name: req.Name, Nodes: req.Nodes, For: req.For.Duration(), Grace: req.Grace.Duration(), Began: v.wall, Shares: map[string]int{}}
 	l.ReturnsBefore = loans.lastReturnNumber()
+	if l.CPU = req.CPU; l.CPU > 0 {
+		return v.grantCores(loans, l)
+	}
 	if found := v.allot(l.Shares, v.free(loans), l.Nodes); found < l.Nodes {
 		return l, v.shortage(l.Nodes, found)
 	}

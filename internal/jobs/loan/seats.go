@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -51,7 +52,7 @@ func (ms machines) orders(loans list, cellName string, wall kv.Timestamp) (order
 		if l.runs(wall) { // A return would cut short the stops that a drain has begun.
 			seated = seated.where(func(m machine) bool { return !m.Draining || m.Tasks == 0 })
 		}
-		added := spares.pick(share, seated.where(machine.sound))
+		added := spares.pick(share, seated.where(machine.sound), l.CPU > 0)
 		order(scheduler.Lend{Loan: l.ID, Nodes: added.names(), Grace: l.Grace, Pool: cell.PoolCheckout})
 		order(scheduler.Lend{Loan: l.ID, Nodes: append(seated, added...).surplus(share).names(), Grace: l.Grace, Return: true})
 	}
@@ -70,11 +71,16 @@ func (ms machines) withForgotten(loans list) list {
 
 // pick takes out spares to make some machines up to a share. Those that can run images go first, since they
 // can serve any job. Each comes from the domain that has lent the fewest, and displaces as few tasks as it can.
-func (ms *machines) pick(share int, have machines) (picked machines) {
+// For a loan of cores, the largest go before that.
+func (ms *machines) pick(share int, have machines, largest bool) (picked machines) {
 	lent := have.byDomain()
 	for range min(share-len(have), len(*ms)) {
 		m := ms.take(func(a, b machine) int {
-			return cmp.Or(falseFirst(a.NoImages, b.NoImages), cmp.Compare(lent[a.Domain], lent[b.Domain]), cmp.Compare(a.Tasks, b.Tasks))
+			bySize := 0
+			if largest {
+				bySize = cmp.Compare(b.Offers.CPU, a.Offers.CPU)
+			}
+			return cmp.Or(falseFirst(a.NoImages, b.NoImages), bySize, cmp.Compare(lent[a.Domain], lent[b.Domain]), cmp.Compare(a.Tasks, b.Tasks))
 		})
 		picked = append(picked, m)
 		lent[m.Domain]++
@@ -133,6 +139,9 @@ type poll struct {
 	Pool    int      `json:"pool"`  // All of them.
 	Spare   int      `json:"spare"` // Those that could be lent now.
 	Members []member `json:"members"`
+
+	SpareCPU job.CPU `json:"spare_cpu,omitempty"`
+	Largest  job.CPU `json:"largest,omitempty"` // Of the spares.
 }
 
 // A member is a node that is in a loan.
@@ -145,6 +154,9 @@ type member struct {
 func (ms machines) poll(cellName string) poll {
 	s := poll{Pool: len(ms), Spare: len(ms.where(machine.spare))}
 	for _, m := range ms {
+		if m.spare() {
+			s.SpareCPU, s.Largest = s.SpareCPU+m.Offers.CPU, max(s.Largest, m.Offers.CPU)
+		}
 		if m.Loan != "" {
 			s.Members = append(s.Members, member{m.describe(cellName), m.Loan, m.sound() && m.lent()})
 		}
@@ -153,7 +165,7 @@ func (ms machines) poll(cellName string) poll {
 }
 
 func (m machine) describe(cellName string) adminapi.LoanMember {
-	d := adminapi.LoanMember{Node: m.Name, Cell: cellName, Domain: m.Domain, Leaving: m.Leaving, Tasks: m.Tasks, Silent: !m.fit()}
+	d := adminapi.LoanMember{Node: m.Name, Cell: cellName, Domain: m.Domain, CPU: m.Offers.CPU, Leaving: m.Leaving, Tasks: m.Tasks, Silent: !m.fit()}
 	switch {
 	case !m.lent():
 		d.State, d.Pool = adminapi.Returning, cell.PoolCheckout

@@ -47,7 +47,7 @@ func TestNodesThatCannotRunImagesAreLentLast(t *testing.T) {
 		{NodeStatus: engine.NodeStatus{Name: "busy", Domain: "b", Tasks: 5}},
 		{NodeStatus: engine.NodeStatus{Name: "idle", Domain: "b"}},
 	}
-	if picked := spares.pick(3, nil).names(); !slices.Equal(picked, []string{"idle", "busy", "bare"}) {
+	if picked := spares.pick(3, nil, false).names(); !slices.Equal(picked, []string{"idle", "busy", "bare"}) {
 		t.Errorf("they are lent in the order %v", picked)
 	}
 }

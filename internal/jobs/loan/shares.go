@@ -89,8 +89,9 @@ func (v view) plan(loans list) list {
 	for _, l := range slices.Backward(loans.open()) {
 		switch {
 		case l.runs(v.wall):
-			if shares := v.reshare(l, free); !maps.Equal(shares, l.Shares) {
-				l.Shares = shares
+			shares := v.reshare(l, free)
+			if added := v.allotCores(shares, free, v.coresMissing(l)); !maps.Equal(shares, l.Shares) {
+				l.Shares, l.Nodes = shares, l.Nodes+added
 				loans = loans.revise(l)
 			}
 		case l.Stage == granted:

@@ -127,11 +127,11 @@ func (tn *Agent) obey(order job.Order, askedAt time.Duration) {
 	if l.Until = max(l.Until, askedAt+order.Left); order.Stop || !l.Stop {
 		l.Stop, l.Grace = order.Stop, order.Grace
 	}
-	if order.Spec != nil {
+	if l.Meter = order.Meter; order.Spec != nil {
 		holder := fence.Holder{Cell: cmp.Or(order.Cell, tn.config.Cell), Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
-		holder.Granted = order.Granted
+		holder.Granted, holder.Batch = order.Granted, holder.Batch || order.Class != ""
 		claims := fence.Claims{Holder: holder, Delegation: order.Spec.Delegation}
-		l.Spec = *order.Spec
+		l.Spec, l.Class = *order.Spec, order.Class
 		l.Boot = order.Boot
 		l.Token = func() string { return tn.config.Token(claims, order.Revocations) }
 	}

@@ -60,6 +60,10 @@ type Config struct {
 	Secret func(ctx context.Context, name, job string, by job.Delegation) ([]byte, error)
 
 	Peers image.Peers
+
+	// These may be nil. They return a few other nodes that a task can use, and the authority's certificate in PEM, if there is one.
+	Neighbors func() []string
+	Authority func() []byte
 }
 
 func (s Settings) withDefaults() Settings {

@@ -46,11 +46,13 @@ type record struct {
 	Grace  time.Duration  `json:"grace_ns"`
 	Memory job.Bytes      `json:"memory"`
 	CPU    job.CPU        `json:"cpu,omitempty"`
+	Class  job.Class      `json:"class,omitempty"`
 
 	// SetAside is the memory that the scheduler counted the task for, while Memory is its limit.
 	SetAside job.Bytes `json:"set_aside,omitempty"`
 
 	Tables job.TableAccess `json:"tables,omitzero"` // The task's rights, which a reader of its output must have too.
+	Team   string          `json:"team,omitempty"`
 
 	Threads int `json:"threads,omitempty"` // What the run has reserved of the threadBudget.
 
@@ -64,6 +66,7 @@ type record struct {
 type folder struct {
 	id      runID
 	tables  job.TableAccess
+	team    string
 	size    int64
 	retired time.Time
 }
@@ -104,10 +107,10 @@ func (f *folders) open() (current []record) {
 		if json.Unmarshal(text, &r) != nil || f.path(r.runID) != dir {
 			RemoveAll(dir)
 		} else if _, err := os.Lstat(filepath.Join(dir, workDir)); err == nil {
-			f.set(folder{id: r.runID, tables: r.Tables})
+			f.set(folder{id: r.runID, tables: r.Tables, team: r.Team})
 			current = append(current, r)
 		} else {
-			f.set(folder{id: r.runID, tables: r.Tables})
+			f.set(folder{id: r.runID, tables: r.Tables, team: r.Team})
 			f.measure(r.runID)
 		}
 	}
@@ -117,7 +120,7 @@ func (f *folders) open() (current []record) {
 // create replaces any folder of the same name, which only an earlier fleet on
 // the same disk can have left.
 func (f *folders) create(r record) (dir string, err error) {
-	f.set(folder{id: r.runID, tables: r.Tables})
+	f.set(folder{id: r.runID, tables: r.Tables, team: r.Team})
 	dir = f.path(r.runID)
 	RemoveAll(dir)
 	return dir, cmp.Or(os.MkdirAll(filepath.Join(dir, workDir), 0o700), f.save(r))
@@ -132,7 +135,7 @@ func (f *folders) save(r record) error {
 // measure records the size of a run that has been retired, and when that happened.
 func (f *folders) measure(id runID) {
 	f.mu.Lock()
-	measured := folder{id: id, tables: f.all[id].tables, retired: time.Now()}
+	measured := folder{id: id, tables: f.all[id].tables, team: f.all[id].team, retired: time.Now()}
 	f.mu.Unlock()
 	if info, err := os.Stat(f.path(id)); err == nil {
 		measured.retired = info.ModTime()

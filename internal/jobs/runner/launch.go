@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
@@ -31,9 +32,9 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	}
 	r.record = record{runID: r.id, Grace: order.Grace, Memory: cmp.Or(order.Spec.Memory, r.site.Capacity.Memory), Ports: map[string]int{}}
 	r.record.Origin, r.record.Addr = r.site.origin, r.site.Addr
-	r.record.CPU = order.Spec.CPU
+	r.record.CPU, r.record.Class = order.Spec.CPU, order.Class
 	r.record.SetAside = order.Spec.Needs().Memory
-	r.record.Tables = order.Spec.Delegation.Tables
+	r.record.Tables, r.record.Team = order.Spec.Delegation.Tables, order.Spec.Delegation.Team
 	if check, ok := order.Spec.Check(); ok {
 		r.record.Health = &check
 	}
@@ -99,11 +100,20 @@ func (r *run) prepare(ctx context.Context, spec job.Template) (dir string, err e
 		return "", err
 	}
 	home = filepath.Join(dir, home)
-	if err := cmp.Or(os.MkdirAll(home, 0o700), r.furnish(ctx, home, spec.Files)); err != nil {
+	if err := cmp.Or(os.MkdirAll(home, 0o700), r.deliverAuthority(home), r.furnish(ctx, home, spec.Files)); err != nil {
 		return "", err
 	}
 	r.secretEnv, err = r.deliverSecrets(ctx, home, spec)
 	return dir, err
+}
+
+func (r *run) deliverAuthority(home string) error {
+	const name = ".cellstone-ca.pem"
+	if r.site.Authority == nil || r.site.Authority() == nil {
+		return nil
+	}
+	r.homeFiles = map[string]string{job.EnvCA: name}
+	return explainFileError(os.WriteFile(filepath.Join(home, name), r.site.Authority(), 0o644))
 }
 
 // succeed ends this node's earlier runs of the task. One can be alive after the
@@ -156,6 +166,7 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 		Sandbox: sandbox.Spec{
 			Command: order.Spec.Command, Env: r.environment(order, token), Dir: filepath.Join(dir, workDir), SecretsDir: r.record.SecretsDir,
 			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
+			HomeFiles: r.homeFiles,
 		},
 		Group:      r.group(),
 		Limits:     r.limits(),
@@ -168,11 +179,15 @@ func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Pl
 }
 
 func (r *run) group() cgroup.Group {
-	return r.site.cgroups.Child(supervisor.GroupName(r.site.folders.path(r.id)))
+	parent := r.site.cgroups
+	if r.record.Class == job.BesideStore {
+		parent = r.site.confinement.cgroups
+	}
+	return parent.Child(supervisor.GroupName(r.site.folders.path(r.id)))
 }
 
 func (r *run) limits() cgroup.Limits {
-	return cgroup.Limits{MilliCores: int64(r.record.CPU), Bytes: int64(r.record.Memory)}
+	return cgroup.Limits{MilliCores: int64(r.record.CPU), Bytes: int64(r.record.Memory), IO: r.ioLimits(), Idle: r.record.Class != ""}
 }
 
 // restoreLimits is for an adopted run. A service manager may turn a unit's controllers off before it starts the node again.
@@ -188,7 +203,10 @@ func (r *run) environment(order job.Assignment, token string) map[string]string 
 	if r.image != nil {
 		env = r.imageEnvironment()
 	}
-	env[job.EnvAddr] = r.site.Addr
+	env[job.EnvAddr], env[job.EnvAddrs] = r.site.Addr, r.site.Addr
+	if r.site.Neighbors != nil {
+		env[job.EnvAddrs] = strings.Join(append([]string{r.site.Addr}, r.site.Neighbors()...), ",")
+	}
 	maps.Copy(env, r.secretEnv)
 	maps.Copy(env, order.Spec.Env)
 	env[job.EnvToken] = token

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/output"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -78,7 +79,7 @@ func (r *Runner) Output(_ context.Context, req adminapi.OutputRequest) (adminapi
 
 func (r *Runner) runsAskedFor(req adminapi.OutputRequest) (ids []runID) {
 	for _, f := range r.site.folders.list() {
-		if req.Within != nil && !req.Within.Covers(f.tables) {
+		if req.Within != nil && !req.Within.Covers(f.tables) || !(job.Scope{Teams: req.Teams}).HasTeam(f.team) {
 			continue
 		}
 		if id := f.id; id.Task.Job == req.Job && id.Epoch >= req.FirstEpoch && (req.Task == nil || *req.Task == id.Task.Index) {

@@ -35,6 +35,7 @@ type run struct {
 	image       *image.Image // Nil unless the task is a container.
 	runtime     string
 	secretEnv   map[string]string
+	homeFiles   map[string]string // See sandbox.Spec.
 
 	releaseImage func() // Nil unless the run holds an image in the cache.
 
@@ -46,6 +47,10 @@ type run struct {
 	// fetched is the bytes that the run's preparation has written. It is zero again once the run is supervised, or its
 	// files have been deleted.
 	fetched atomic.Int64
+
+	writes  writeMeter   // Only Runner.confinementEvictions uses it.
+	samples [2]cpuSample // Only Runner.measureLoads uses them.
+	metered atomic.Bool
 
 	mu       sync.Mutex
 	terms    supervisor.Terms // Until is zero while only an adopted supervisor knows it.
@@ -112,6 +117,7 @@ func (r *run) renew(lease job.Lease) {
 	}
 	r.amend(terms)
 	r.setAssigned(true)
+	r.metered.Store(lease.Meter)
 	if lease.Until != 0 { // Otherwise no scheduler has spoken of it.
 		r.setGrace(lease.Grace)
 	}

@@ -73,7 +73,11 @@ func Open(config Config) (*Runner, error) {
 	}
 	r.running.Go(func() { r.evictWhenNeeded(r.ctx, r.diskEvictions) })
 	r.running.Go(func() { r.evictWhenNeeded(r.ctx, r.memoryEvictions) })
+	if r.site.confinement.works() {
+		r.running.Go(func() { r.evictWhenNeeded(r.ctx, r.confinementEvictions) })
+	}
 	r.running.Go(func() { every(r.ctx, time.Second, r.collect) })
+	r.running.Go(func() { every(r.ctx, time.Second, r.measureLoads) })
 	go every(r.ctx, time.Second, r.site.probeDisk) // Close does not wait for it, because it may hang.
 	return r, nil
 }
@@ -105,6 +109,7 @@ func (r *Runner) Fitness() job.Fitness {
 	return job.Fitness{
 		Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning,
 		NoImages: *r.site.noImages.Load(), TrustedOnly: r.site.trustedOnly(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
+		Confines: r.site.confinement.works(),
 	}
 }
 
@@ -153,6 +158,8 @@ func (r *Runner) admit(id runID, lease job.Lease) {
 		refusal = "its node restarted, and does not have it"
 	case lease.Spec.Delegation.Untrusted && r.site.trustedOnly(): // It was offered before a restart with other settings.
 		refusal = "its node cannot hide its keys, and so runs only the jobs of admins"
+	case lease.Class == job.BesideStore && !r.site.confinement.works(): // Likewise.
+		refusal = "its node cannot limit a task's CPU, memory and I/O"
 	default:
 		refusal = r.site.problem()
 	}

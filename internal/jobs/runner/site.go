@@ -37,6 +37,8 @@ type site struct {
 	disk    diskProbe
 	threads threadBudget
 
+	confinement confinement
+
 	noImages atomic.Pointer[string] // See job.Fitness.
 
 	// An empty, copied or moved disk may be in a new machine, while the old one still runs the node's tasks. Their
@@ -75,6 +77,7 @@ func openSite(ctx context.Context, config Config, news func()) (s *site, err err
 		return nil, err
 	}
 	s.findRuntime()
+	s.confinement = s.findConfinement()
 	s.threads.allowance = cmp.Or(config.threadAllowance, cgroup.OwnThreadLimit())
 	s.origin = currentOrigin(s.Dir)
 	s.folders = &folders{dir: filepath.Join(s.Dir, tasksDir)}

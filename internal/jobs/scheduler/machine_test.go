@@ -34,11 +34,12 @@ type run struct {
 	job.Report
 	machine *machine
 	holder  fence.Holder
-	pool    string
+	pool    string // Empty if it is preemptible.
 	until   time.Duration
 	needs   time.Duration // To exit after notice.
 	noticed bool
 	listed  bool
+	metered bool
 }
 
 func (s *site) addMachine(name, domain string) {
@@ -95,9 +96,23 @@ func (m *machine) OnNews(func())        {}
 
 func (m *machine) Reports() (reports []job.Report) {
 	for _, r := range m.running {
+		if r.metered && r.Healthy {
+			r.Load = m.shareOfLoad(r.Task.Job)
+		}
 		reports = append(reports, r.Report)
 	}
 	return reports
+}
+
+// shareOfLoad is for a task of half a core.
+func (w *world) shareOfLoad(name string) job.CPU {
+	serving := 0
+	for id, runs := range w.runs {
+		if id.Job == name && runs[len(runs)-1].Healthy {
+			serving++
+		}
+	}
+	return min(max(w.load/job.CPU(max(serving, 1)), 1), job.Core/2)
 }
 
 func (m *machine) Assign(leases []job.Lease) {
@@ -106,6 +121,7 @@ func (m *machine) Assign(leases []job.Lease) {
 	}
 	for _, l := range leases {
 		r := m.runOf(l)
+		r.metered = l.Meter
 		if r.listed, r.until = true, max(r.until, l.Until); l.Stop && !r.noticed {
 			r.noticed, r.Healthy = true, false
 			m.after(min(l.Grace, cmp.Or(r.needs, 300*time.Millisecond)), r.stop)
@@ -129,7 +145,9 @@ func (m *machine) runOf(l job.Lease) *run {
 		holder, _ = fence.Verify(l.Token(), "")
 	}
 	r := &run{Report: job.Report{Task: l.Task, Epoch: l.Epoch, State: job.Preparing}, machine: m, holder: holder.Holder, until: l.Until, pool: cell.PoolCheckout}
-	if m.running = append(m.running, r); holder.Batch {
+	if m.running = append(m.running, r); l.Class != "" {
+		r.pool = ""
+	} else if holder.Batch {
 		r.pool = cell.PoolBatch
 	}
 	switch {
@@ -179,7 +197,7 @@ func (r *run) checkAlone() {
 		m.failf("%v starts while its last lease may write for %v", r.Task, m.fenced[r.Task]-m.now)
 	}
 	for _, other := range m.running {
-		if other.State == job.Running && other.pool != r.pool {
+		if other.State == job.Running && other.pool != r.pool && other.pool != "" && r.pool != "" {
 			m.failf("%s runs %v and %v, of two pools", m.name, r.Task, other.Task)
 		}
 	}

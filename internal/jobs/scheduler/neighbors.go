@@ -118,6 +118,10 @@ func (s *Scheduler) rooms(t *actor.Task, wants []engine.Want) ([]engine.Room, er
 // service's tasks for a version that may never start.
 func (s *Scheduler) poll(t *actor.Task, spec job.Spec, mustFit bool) (cells []string, err error) {
 	wants := []engine.Want{{Demand: engine.DemandOf(spec), Count: spec.Count}}
+	if s.learnPolicy(t); !s.core.HasOpenPool(wants[0].Demand) {
+		return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodePoolClosed, "no pool that %s may use is open to preemptible work", spec.Name).
+			Advise("An admin can run `cellstone pool open %s`.", spec.Pool)
+	}
 	rooms := map[string]engine.Room{s.config.Name: s.board(t).Rooms(wants)[0]}
 	names, spread := s.cellsIn(spec.Region), slices.Contains(spec.Spread, job.OverCells)
 	if len(names) == 0 {
@@ -180,6 +184,11 @@ func onlyForAdmins(unsure bool) error {
 }
 
 func neverFits(spec job.Spec, rooms map[string]engine.Room) error {
+	needs := spec.Needs()
+	if spec.Preemptible {
+		return adminapi.Errorf(adminapi.Invalid, adminapi.CodeNeverFits, "no node that takes preemptible work could ever fit a task of %v CPU and %v", needs.CPU, needs.Memory).
+			Advise("`cellstone pool list` shows which pools are open. A storage node takes it only if its cgroups can limit CPU, memory and I/O.")
+	}
 	var largest job.Resources
 	for _, r := range rooms {
 		largest = job.Resources{CPU: max(largest.CPU, r.Largest.CPU), Memory: max(largest.Memory, r.Largest.Memory)}
@@ -188,7 +197,6 @@ func neverFits(spec job.Spec, rooms map[string]engine.Room) error {
 		return adminapi.Errorf(adminapi.Invalid, adminapi.CodeNeverFits, "no node is in pool %s", spec.Pool).
 			Advise("Start a node with --pool %s, or choose another pool.", spec.Pool)
 	}
-	needs := spec.Needs()
 	return adminapi.Errorf(adminapi.Invalid, adminapi.CodeNeverFits, "no node for pool %s could ever fit a task of %v CPU and %v; the most that any has is %v CPU, or %v",
 		spec.Pool, needs.CPU, needs.Memory, largest.CPU, largest.Memory)
 }

@@ -68,7 +68,7 @@ func (s *Scheduler) findHostAmong(t *actor.Task, cells []string, requests []engi
 	listed := map[engine.Demand]bool{}
 	for _, r := range requests {
 		if !listed[r.Demand] {
-			listed[r.Demand], wants = true, append(wants, engine.Want{Demand: r.Demand, Count: 1})
+			listed[r.Demand], wants = true, append(wants, engine.Want{Demand: r.Demand, Count: 1, Rerun: true})
 		}
 	}
 	var hosts []string // The quickest first.

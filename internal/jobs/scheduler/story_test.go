@@ -137,6 +137,10 @@ func (s *story) step(verb string, args []string) {
 		s.pass(3 * time.Second)
 	case verb == "pass":
 		s.pass(duration(args[0]))
+	case verb == "open", verb == "close":
+		s.setPool(args[0], verb == "open")
+	case verb == "load":
+		s.load.Set(args[0])
 	case verb == "turn-clocks":
 		s.wall = s.wall.Add(duration(args[0]))
 	default:
@@ -155,6 +159,21 @@ func (s *story) ask(verb string, args []string) (err error) {
 		}
 	case "stop":
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), MethodStop, adminapi.JobRequest{Name: args[0]})
+	case MethodPromote, MethodRollBack:
+		_, err = call[struct{}](s.world, s.homeOf(args[0]), verb, adminapi.JobRequest{Name: args[0]})
+	case "count":
+		var status adminapi.JobStatus
+		status, err = s.status(args[0])
+		s.printf("%s: %d of %d healthy", status.Name, status.Counts.Healthy, status.Count)
+	case "history":
+		var status adminapi.JobStatus
+		status, err = s.status(args[0])
+		for _, v := range status.Versions {
+			s.printf("%d %s %.4s", v.Number, v.Change, v.Version)
+		}
+		for _, r := range status.Runs {
+			s.printf("%s %s", r.Scheduled.Format(time.TimeOnly), r.State)
+		}
 	case "scale":
 		_, err = call[struct{}](s.world, s.homeOf(args[0]), MethodScale, adminapi.ScaleRequest{Name: args[0], Count: number(args[1])})
 	case "lookup":

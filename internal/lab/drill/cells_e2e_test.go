@@ -21,6 +21,7 @@ import (
 
 var shortBetweenCells = map[string]time.Duration{
 	"backlog": 15 * time.Second, "reseed": time.Second, "directory-down": time.Second, "cell-chaos": 25 * time.Second,
+	"keepers": 5 * time.Second,
 }
 
 // betweenCells gives honest runs and those with a planted bug the same settings.

@@ -63,6 +63,8 @@ type Drill struct {
 
 	carts bool // Callers in every cell use an inventory throughout.
 
+	tills bool // They check out with a durable inventory, and a standing order may fail a cell over.
+
 	// A crowd offers the load that matters, and each cell has cores of its own.
 	crowd bool
 

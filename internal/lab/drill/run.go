@@ -104,6 +104,11 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 	if s.cartShop != nil {
 		s.closeCartShop()
 	}
+	if s.tills != nil {
+		if err := s.perform(s.closeTills); err != nil {
+			s.fail(history.NoProgress, "the checkouts could not be read back: %v", err)
+		}
+	}
 	if s.feedLoad != nil {
 		if err := s.perform(s.closeFeed); err != nil {
 			s.fail(FeedWrong, "%v", err)
@@ -132,6 +137,9 @@ func (s *stage) playAll(scenes []Scene) {
 	}
 	if s.drill.carts {
 		s.openCartShop(len(scenes) * s.Rounds)
+	}
+	if s.drill.tills {
+		s.openTills()
 	}
 	for number := 1; number <= s.Rounds; number++ {
 		for i, scene := range scenes {

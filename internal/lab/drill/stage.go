@@ -51,6 +51,7 @@ type stage struct {
 	traffic []Traffic
 
 	cartShop *cartShop // Nil unless the drill has carts.
+	tills    *tills    // Likewise.
 	feedLoad *feedLoad // Nil without Options.Feed.
 
 	jobs      *jobload.Load // Nil unless the drill has jobs.

@@ -111,13 +111,17 @@ var Bugs = []Bug{
 		Name:  "stale-absence",
 		Story: "a key that reading ahead found absent still counts as absent after a spill has stored it",
 		Store: true,
-		edits: []edit{{file: "internal/storage/store/misses.go", old: "name[1], commits})", new: "name[1]})"}},
+		edits: []edit{{file: "internal/storage/store/misses.go", old: "name[1], count})", new: "name[1]})"}},
 	},
 	{
 		Name:  "lasting-id-not-sought",
 		Story: "a lookup leaves out the slots that keep callers' own IDs for hours, so their late retries run again",
 		Store: true,
-		edits: []edit{{file: "internal/storage/store/retries.go", old: "for slot := range eval.AllSlots {", new: "for slot := range eval.Slots {"}},
+		edits: []edit{{
+			file: "internal/storage/store/retries/find.go",
+			old:  "eval.AllSlots {\n\t\tif l.Settled[slot]",
+			new:  "eval.Slots {\n\t\tif l.Settled[slot]",
+		}},
 	},
 	{
 		Name:  "unsynced-retry-file",
@@ -128,7 +132,7 @@ var Bugs = []Bug{
 		Name:  "retry-file-deleted-early",
 		Story: "a retry file is deleted before the deletion of its keys is durable, and a crash brings those back",
 		Store: true,
-		edits: []edit{{file: "internal/storage/store/retryfiles.go", old: "if len(unused) > 0 {", new: "if false {"}},
+		edits: []edit{{file: "internal/storage/store/retries/files.go", old: "if len(unused) > 0 {", new: "if false {"}},
 	},
 	{
 		Name:  "uncounted-expire",
@@ -281,7 +285,7 @@ var Bugs = []Bug{
 		Name:  "unrecovered-partition",
 		Story: "a new receiver does not apply what its predecessor's workers had stored of the last segment",
 		Fleet: true,
-		edits: []edit{{file: "internal/multicell/stream/partition.go", old: "r.apply(t, shipments)", new: "_ = shipments"}},
+		edits: []edit{{file: "internal/multicell/stream/partitioncommit.go", old: "r.apply(t, shipments)", new: "_ = shipments"}},
 	},
 	{
 		Name:     "one-witness",

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -100,6 +101,9 @@ func (cs *chores) advance(c *chore) {
 	case at == interleave.WaitingForLock:
 		c.blocked = true
 	default:
+		if at == store.OwnIDsMerged {
+			cs.process.site.tally[ownIDsMerged]++
+		}
 		if at != logWritten {
 			cs.process.site.tracef(cs.process.machine, "has background work at: %s", at)
 		}
@@ -209,11 +213,15 @@ func (cs *chores) chooseMaintenance(bounds keyspace.Bounds) (Happening, func() e
 	case roll < 5: // A compaction costs far more real time than the others.
 		return rangeCompacted, func() error { return st.Compact(context.Background(), bounds) }
 	case roll < 15:
-		return retryFilesCollected, func() error { return st.CollectRetryFiles(context.Background()) }
+		return retryFilesCollected, func() error { return mergeAndCollect(st) }
 	case roll < 50:
 		return filtersLoaded, func() error { return st.LoadFilters(context.Background()) }
 	}
 	return rangeFlushed, func() error { return st.Settle(bounds) }
+}
+
+func mergeAndCollect(st *store.Store) error {
+	return errors.Join(st.MergeOwnIDs(context.Background()), st.CollectRetryFiles(context.Background()))
 }
 
 // prefetch sometimes reads a command's rows ahead, as a client's connection does. The command does not wait for it,

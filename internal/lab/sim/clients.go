@@ -49,6 +49,9 @@ func (c *client) request(family cellcheck.Family, ops ...kv.Op) *request {
 	if command.Writes() {
 		c.seq++
 		command.ID = kv.RequestID{Born: c.site.trueDate().Add(c.skew), Session: c.session, Seq: c.seq}
+		if c.site.settings.ownIDs {
+			command.ID.Born = 0
+		}
 	}
 	r := c.open(command)
 	r.wrongClock = c.skew != 0

@@ -27,7 +27,9 @@ func (o *owners) finish() {
 	}
 	o.closeLoans()
 	for _, j := range o.orders {
-		o.await("running "+j.Spec.Name, func() error { return o.unmet(j) })
+		if j != o.filler { // It has more tasks than can run.
+			o.await("running "+j.Spec.Name, func() error { return o.unmet(j) })
+		}
 	}
 	for _, j := range o.orders {
 		if j.Spec.Kind == job.Service {
@@ -134,7 +136,8 @@ func (o *owners) nodesAbroad() error {
 			return fmt.Errorf("%s has %+v: %v", s.name, nodes, err)
 		}
 		for _, m := range s.machines {
-			if guests := m.tasks(); m.pool == cell.PoolBatch && len(guests) > 0 && guests[0].Pool() != m.pool {
+			guests := slices.DeleteFunc(m.tasks(), (*jobcheck.Instance).Preemptible)
+			if m.pool == cell.PoolBatch && len(guests) > 0 && guests[0].Pool() != m.pool {
 				return fmt.Errorf("%v still run", guests)
 			}
 		}
@@ -153,6 +156,9 @@ func (o *owners) unmet(j *order) error {
 	status, err := ask[adminapi.JobStatus](o.home(j.Spec.Name), scheduler.MethodStatus, adminapi.JobRequest{Name: j.Spec.Name})
 	if j.Seen(status, err); err != nil {
 		return err
+	}
+	if status.Phase == adminapi.Paused {
+		o.command(o.home(j.Spec.Name), scheduler.MethodPromote, adminapi.JobRequest{Name: j.Spec.Name})
 	}
 	return j.Unmet(status)
 }

@@ -3,8 +3,10 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,11 +72,12 @@ type feedConnection func(cmd kv.Command, done func(kv.Result))
 
 type feedConsumer struct {
 	*feedcheck.Consumer
-	run    *feedRun
-	send   feedConnection
-	pause  time.Duration // The longest, after it has caught up.
-	asleep bool
-	parts  int // Those that have yet to catch up at the end.
+	run      *feedRun
+	send     feedConnection
+	pause    time.Duration // The longest, after it has caught up.
+	asleep   bool
+	parts    int // Those that have yet to catch up at the end.
+	caughtUp []changefeed.Part
 }
 
 func (g *globe) followFeed() *feedRun {
@@ -195,6 +198,7 @@ func (c *feedConsumer) follow(p changefeed.Part) {
 				c.follow(next)
 			case last:
 				c.parts--
+				c.caughtUp = append(c.caughtUp, next)
 			default:
 				f.after(f.between(0, c.pause), func() { c.follow(next) })
 			}
@@ -208,15 +212,40 @@ func (f *feedRun) finish(recover func()) {
 	f.until(patience, func() bool { return f.writes == 0 })
 	recover()
 	f.wait(3 * time.Second)
-	f.hurried = true
-	behind := func(c *feedConsumer) bool { return c.parts > 0 }
-	f.must(f.until(fleetPatience, func() bool { return !slices.ContainsFunc(f.consumers, behind) }), "a consumer did not catch up")
-	err := f.record.Check(f.readRows(), f.mayBeLost)
+	rows := f.readRows()
+	for settled := false; !settled; { // A write whose caller has given up may still be on its way.
+		f.catchUp()
+		before := rows
+		rows = f.readRows()
+		settled = maps.Equal(feedWritersRows(before), feedWritersRows(rows))
+	}
+	err := f.record.Check(rows, f.mayBeLost)
 	f.must(err == nil, "%v", err)
 	for _, c := range f.consumers {
 		f.tally[feedDelivered] += c.Delivered
 		f.tally[feedDropped] += c.Dropped
 	}
+}
+
+// feedWritersRows leaves out the rows of the shoppers, who may still be writing.
+func feedWritersRows(rows map[string]feedcheck.Event) map[string]feedcheck.Event {
+	rows = maps.Clone(rows)
+	maps.DeleteFunc(rows, func(key string, _ feedcheck.Event) bool { return !strings.HasPrefix(key, feedcheck.Prefix) })
+	return rows
+}
+
+// catchUp returns once every part of every consumer has been told that it has all changes until now.
+func (f *feedRun) catchUp() {
+	f.hurried = true
+	for _, c := range f.consumers {
+		parts := c.caughtUp
+		c.parts, c.caughtUp = c.parts+len(parts), nil
+		for _, p := range parts {
+			c.follow(p)
+		}
+	}
+	behind := func(c *feedConsumer) bool { return c.parts > 0 }
+	f.must(f.until(fleetPatience, func() bool { return !slices.ContainsFunc(f.consumers, behind) }), "a consumer did not catch up")
 }
 
 func (f *feedRun) readRows() map[string]feedcheck.Event {

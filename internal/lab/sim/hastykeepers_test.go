@@ -60,7 +60,7 @@ func (o *hastyOperator) keepLogs() hastyPart {
 		l.readWhatIsWhole()
 		return true
 	})
-	steps := []func(*site){l.loseHomeWithTail, l.loseHomeWithTail, l.loseHomeWithTail, l.leaveTail, l.restoreBehindKeeper, l.outwaitKeeper}
+	steps := []func(*site){l.loseHomeWithTail, l.loseHomeWithTail, l.loseHomeWithTail, l.leaveTail, l.restoreBehindKeeper, l.outwaitKeeper, l.renewKeepers}
 	return hastyPart{steps: steps, first: pick(o.dice, steps...)}
 }
 
@@ -171,6 +171,17 @@ func (l hastyLogs) outwaitKeeper(s *site) {
 	if keeper := l.partFromStandby(s); keeper != nil {
 		l.cutPower(keeper)
 		l.wait(fleetPace.Silence + l.between(0, 3*time.Second))
+	}
+}
+
+// renewKeepers takes the table's keepers away for a while, so that new logs meet faults, and some old disks know of none.
+func (l hastyLogs) renewKeepers(s *site) {
+	for _, kept := range []bool{false, true} {
+		l.step("give the table keepers: %v", kept)
+		l.operator.command(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: &kept})
+		if l.wait(l.between(0, 3*time.Second)); !kept && l.mayGoBack() {
+			l.snapshot(s)
+		}
 	}
 }
 

@@ -38,9 +38,10 @@ var (
 
 // RunJobs is Run for a cell with jobs and loans. Its faults come in spells, each
 // long enough for a lease to run out.
-func RunJobs(seed uint64, trace io.Writer) Outcome {
+func RunJobs(seed uint64, trace io.Writer) Outcome { return runJobs(newWorld(seed, trace).withJobs()) }
+
+func runJobs(w *world) Outcome {
 	const spells = 3
-	w := newWorld(seed, trace).withJobs()
 	settings := randomSettings(w.dice)
 	settings.nodes, settings.batch = settings.nodes+3, 3
 	settings.drift = pick(w.dice, 0, 0.1)
@@ -63,8 +64,11 @@ func RunJobs(seed uint64, trace io.Writer) Outcome {
 
 // RunFleetJobs is RunFleet with jobs and loans.
 func RunFleetJobs(seed uint64, trace io.Writer) Outcome {
+	return runFleetJobs(newWorld(seed, trace).withJobs())
+}
+
+func runFleetJobs(w *world) Outcome {
 	const faultsLast = time.Minute
-	w := newWorld(seed, trace).withJobs()
 	settings := randomFleet(w.dice)
 	settings.cell.nodes, settings.cell.batch = settings.cell.nodes+2, 2
 	return playFleet(w, settings, func(g *globe) {
@@ -150,7 +154,10 @@ func (m *machine) discharge() {
 
 // rest ends the owners' commands, and their misfortunes.
 func (o *owners) rest() {
-	o.running = false
+	if o.running = false; o.elastic {
+		o.setPools(true, true)
+		o.setQuota("search", 8)
+	}
 	for _, s := range o.cells() {
 		s.each((*machine).discharge)
 	}

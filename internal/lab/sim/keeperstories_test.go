@@ -25,10 +25,15 @@ func tellOfKeepers(t *testing.T, settings fleetSettings, story func(*scene)) {
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 		sc.settle()
-		sc.expect("the keeper was verified", func() bool { return sc.logReport(*sc.span().Keeper).Verified })
-		sc.wait(time.Second)
+		sc.expectKeeper()
 		story(sc)
 	})
+}
+
+// expectKeeper waits until the watched span's home counts on a keeper.
+func (sc *scene) expectKeeper() {
+	sc.expect("the keeper counted", func() bool { return sc.span().WithoutCandidate().Keeper != nil })
+	sc.wait(time.Second)
 }
 
 // A checkout is a few callers who make one waiting write after another, all over the watched span.
@@ -184,7 +189,7 @@ func TestStoryATailJoinsOnToAStandbyThatHasHadNothingSinceAMove(t *testing.T) {
 			return pull != nil && pull.Epoch > before.Epoch && p.to.name == sc.span().Home.Cell && p.cmd.Table == sc.span().Home.Table
 		}
 		sc.drain(sc.home)
-		sc.expect("the span had moved, and had a keeper", func() bool { return sc.span().Epoch > before.Epoch && sc.span().Keeper != nil })
+		sc.expect("the span had moved, and had a keeper", func() bool { return sc.span().Epoch > before.Epoch && sc.span().WithoutCandidate().Keeper != nil })
 		sc.serve(sc.waitedWrite())
 		report := sc.logReport(*sc.span().Keeper)
 		sc.must(report.Start == 0 && report.Through != 0, "the keeper reports %+v", report)
@@ -472,6 +477,28 @@ func TestStoryAKeeperThatIsBehindLeavesRoomOnItsLink(t *testing.T) {
 		load.stopped = true
 		lag, stored := sc.lagOf(neighbor), sc.logReport(keeper).Bytes
 		sc.must(lag < 3*time.Second && stored > uint64(lasts.Seconds())*linkRate/2, "a stream on the keeper's link lags by %v, and the log has %d bytes", lag, stored)
+	})
+}
+
+func TestStoryAKeeperCopiesNoPlainWritesUntilItMayBeNeeded(t *testing.T) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
+		sc.shoppers.running = false
+		sc.wait(4 * time.Second)
+		keeper, load, pulls := *sc.span().Keeper, sc.loadSteadily(sc.span(), 100, 100), 0
+		sc.wait(2 * time.Second) // The standby was at rest.
+		sc.routes.detained = func(p *rangeCall) bool {
+			if keep := controlIn(&p.cmd).Keep; keep != nil && keep.Log == keeper.Table {
+				pulls++
+			}
+			return false
+		}
+		sc.wait(4 * time.Second)
+		sc.must(pulls <= 10 && sc.rowsOfLog(keeper) == 1, "the keeper has pulled %d times, and has %d rows", pulls, sc.rowsOfLog(keeper))
+		sc.leaveTail(nothing)
+		load.stopped = true
+		sc.home.each((*machine).cutPower)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
 	})
 }
 

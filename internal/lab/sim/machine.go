@@ -43,10 +43,13 @@ type machine struct {
 	frozenFor   time.Duration // How long its monotonic clock has stood still in all.
 	fullFreezes int           // How often it has been frozen with its wall clock too.
 	space       multiraft.Space
-	sickness    sickness
-	slowdown    slowdown
-	detained    bool  // It neither starts nor resumes.
-	forgetful   *debt // Set from a loss of synced data until the node has caught up.
+
+	hasBadRetryFiles bool // Every sector of those is bad. See storeFS.
+
+	sickness  sickness
+	slowdown  slowdown
+	detained  bool  // It neither starts nor resumes.
+	forgetful *debt // Set from a loss of synced data until the node has caught up.
 
 	voteWrongUntil time.Duration // Until then, peers may count a measurement from before its clock last stepped.
 }
@@ -70,6 +73,7 @@ type drive struct {
 	fleetMap  *fleet.Map // Nil until the node has saved one.
 	processes cell.Processes
 	seal      *rejoin.Seal
+	word      *cell.StandingWord
 }
 
 func newDrive(d dice, known *cell.Map) *drive {
@@ -86,7 +90,7 @@ func (d *drive) checkpoints() checkpoint.Folder {
 func (d *drive) image() *drive {
 	return &drive{
 		log: d.log.AfterPowerLoss(), store: d.store.CrashClone(vfs.CrashCloneCfg{}),
-		known: d.known, fleetMap: d.fleetMap, processes: d.processes, seal: d.seal,
+		known: d.known, fleetMap: d.fleetMap, processes: d.processes, seal: d.seal, word: d.word,
 	}
 }
 

@@ -35,6 +35,10 @@ type owners struct {
 	loanOutcomeUnknown bool
 
 	keptLoans map[string]bool // Those for an hour that nobody has asked to return.
+
+	elastic bool // See elastic.go.
+	filler  *order
+	policy  job.Policy
 }
 
 type order struct {
@@ -79,6 +83,9 @@ func (o *owners) start() {
 	o.often(time.Second, func() { o.meddle(pick(o.dice, o.orders...)) })
 	o.often(8*time.Second, o.borrow)
 	o.often(2*time.Second, o.checkLoans)
+	if o.elastic {
+		o.startFilling()
+	}
 }
 
 func (o *owners) often(mean time.Duration, event func()) {
@@ -105,6 +112,10 @@ func (o *owners) service(pool string, count int) *jobcheck.Order {
 func (o *owners) batch(name string) *jobcheck.Order {
 	spec := o.spec(name, pick(o.dice, cell.PoolBatch, cell.PoolCheckout), pick(o.dice, 1, 1, 2, 7))
 	spec.Priority, spec.Retries = pick(o.dice, 50, 50, 90), o.IntN(3)
+	spec.Preemptible = o.elastic && o.chance(0.5)
+	if o.elastic {
+		spec.Team = pick(o.dice, "", "ads", "search")
+	}
 	return o.floor.NewOrder(spec, jobcheck.Work{Lasts: o.around(200*ms, 12*time.Second), Flaky: o.chance(0.2), Writes: o.chance(0.5)})
 }
 
@@ -171,6 +182,9 @@ func (o *owners) edit(j *order) {
 		o.command(o.home(j.Spec.Name), scheduler.MethodScale, adminapi.ScaleRequest{Name: j.Spec.Name, Count: o.IntN(3)})
 		return
 	}
+	if o.elastic {
+		o.steer(j)
+	}
 	j.requestID = o.name("request")
 	j.Change(jobcheck.Work{Writes: true, Version: o.serial})
 	o.submit(j)
@@ -181,6 +195,9 @@ func (o *owners) borrow() {
 	req := adminapi.LoanRequest{
 		Name: name, ID: name, From: cell.PoolBatch, To: cell.PoolCheckout, Nodes: 1 + o.IntN(len(o.cells())+1),
 		For: adminapi.MillisOf(pick(o.dice, 8*time.Second, time.Hour)), Grace: adminapi.MillisOf(pick(o.dice, 0, 2*time.Second, 10*time.Second)),
+	}
+	if o.elastic && o.chance(0.5) {
+		req.CPU, req.Nodes = job.CPU(req.Nodes*jobcheck.Slots)*job.Core, 0
 	}
 	o.keptLoans[name] = req.For.Duration() == time.Hour
 	o.requestLoan(req)

@@ -69,6 +69,10 @@ func runPerCell(seed uint64, trace io.Writer) Outcome {
 		faults.often(2*time.Second, g.changePerCellTable)
 		g.outlast(faults)
 		g.checkParts(profiles.Name)
+		// With no active cell, that has checked no home.
+		g.insist(directory.MethodFailback, adminapi.CellRequest{Cell: pick(g.dice, g.survivors()...).name})
+		g.settle()
+		g.checkParts(profiles.Name)
 		for _, name := range []string{profiles.Name, changingTable} {
 			parts := g.chronicle.Map.PerCell(name)
 			for _, part := range parts {

@@ -73,7 +73,7 @@ func (p *process) open() {
 	log, err := raftlog.Open(raftlog.Options{FS: m.drive.log, Dir: "log", Size: s.settings.logSize, Logger: p.logger()})
 	p.check(err)
 	p.store, err = store.Open(store.Options{
-		FS: m.drive.store, Dir: "store", CacheSize: 16 << 20, MemTableSize: 64 << 20,
+		FS: m.storeFS(), Dir: "store", CacheSize: 16 << 20, MemTableSize: 64 << 20,
 		BufferSize: cmp.Or(s.settings.bufferSize, 1<<(9+4*(m.id%3))), // Some nodes spill all the time, and some hardly ever.
 		Logger:     slog.New(slog.DiscardHandler),                    // Pebble logs from goroutines of its own.
 		Failed:     func(err error) { panic(err) },
@@ -88,6 +88,7 @@ func (p *process) open() {
 		ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
 		Seal: m.drive.seal, Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
 	}
+	p.keepWord(&config)
 	config.Gate = admission.NewGate()
 	p.pacer = rounds.NewPacer(config.Gate)
 	if s.settings.background.maintenance {

@@ -183,6 +183,11 @@ func (p *rangeCall) carry(from, to *site, size int, arrive func()) {
 
 func (p *rangeCall) arrive(at *process) {
 	g := p.site.world
+	if fleet := p.site.globe; fleet != nil && fleet.settings.keepers {
+		if keep := controlIn(&p.cmd).Keep; keep != nil {
+			fleet.chronicle.Confirmed(keep.Covers, keep.Epoch, keep.Copied)
+		}
+	}
 	at.actorLoop.submit(p.cmd, func() func(kv.Result) {
 		arrived := g.now
 		return func(result kv.Result) {

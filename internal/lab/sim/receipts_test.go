@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -224,6 +225,11 @@ func (rs *receipts) servedRows(s fleet.Span) map[string][]byte {
 // owed. Otherwise a salvage can only compare two copies, and owes a delete only if its key is still back.
 func (rs *receipts) mustListLostOp(r *receipt, dropped, present bool) {
 	key, exact := string(r.op.Key), len(rs.wentBack) == 0
+	// A span that was given up has lost writes which no backlog kept. Its copies list their rows, and a basket that is gone left none.
+	if uint64(rs.spanFor(r).Emptied) > r.epoch {
+		tag, isBasket := strings.CutSuffix(key, "basket")
+		exact = exact && !(isBasket && (r.op.TTL != 0 || rs.listed[listing{tag + "order", false}]))
+	}
 	switch {
 	case r.op.Kind == kv.Delete && (present && !r.undone || present && dropped || exact && dropped):
 		rs.must(rs.listed[listing{key, true}], "a lost delete: no salvage listed that of %s (present: %v, used again: %v) by %v", key, present, r.undone, r)

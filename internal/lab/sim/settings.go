@@ -27,6 +27,7 @@ type settings struct {
 	probesCPU  bool // Nodes measure their wait for a processor. It costs a hundred turns a second, so most runs do not.
 
 	clients int
+	ownIDs  bool // Their request IDs have no date, and the files for those have faults.
 	bulky   bool // Some values are large, so that snapshots have chunks and ranges split by size.
 
 	copiesInPieces bool // Every range counts as large when it is copied.

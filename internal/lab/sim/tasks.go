@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/replica"
@@ -30,6 +31,7 @@ func (d *actorLoop) jobs() *actorhost.Jobs {
 	m.runner.OnNews(d.checkIn)
 	return &actorhost.Jobs{
 		Node: m.String(), NodeID: m.id, Token: func(c fence.Claims, _ int) string { return c.Token(secret) }, Runner: m.runner, Cell: d,
+		Policy:     func() job.Policy { return m.site.owners.policy },
 		PostToHost: d.post, PostToSchedulers: func(event func(*actorhost.Schedulers)) { d.post(func() { event(d.schedulers) }) },
 	}
 }

@@ -57,8 +57,8 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{dice: newDice(seed), trace: trace, digest: xxhash.New(), tally: Tally{}, ambush: func(Happening, *machine) {}}
 	w.routes = newRoutes(w)
 	w.conversions = conversions{}
-	// Streams of a few ranges have watches with even seeds, and partitions with the last two of every four.
-	w.streamThresholds = []stream.Thresholds{{WatchFrom: 1, PartitionRanges: 1}, {}, {WatchFrom: 1}, {PartitionRanges: 1}}[seed%4]
+	// Streams of a few ranges have watches with even seeds, and partitions with two of every four. One of the others stages segments.
+	w.streamThresholds = []stream.Thresholds{{WatchFrom: 1, PartitionRanges: 1}, {}, {WatchFrom: 1, StageFrom: 1}, {PartitionRanges: 1}}[seed%4]
 	return w
 }
 

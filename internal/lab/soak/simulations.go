@@ -35,6 +35,8 @@ var simulations = []simulation{
 	{"shared-table-simulation", "TestSharedTableSeeds", 2},
 	{"job-simulation", "TestJobSeeds", 8},
 	{"fleet-job-simulation", "TestFleetJobSeeds", 2},
+	{"elastic-simulation", "TestElasticSeeds", 4},
+	{"fleet-elastic-simulation", "TestFleetElasticSeeds", 2},
 	{"going-back-simulation", "TestGoingBackSeeds", 5},
 	{"adoption-simulation", "TestAdoptionInFleetSeeds", 3},
 	{"rival-simulation", "TestRivalSeeds", 5},

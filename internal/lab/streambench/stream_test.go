@@ -20,6 +20,7 @@ var (
 	rate       = flag.Int("rate", 80_000, "checkout's writes a second, of which each of the two streams carries half")
 	duration   = flag.Duration("duration", 20*time.Second, "how long it sells")
 	idleTables = flag.Int("idle-tables", 0, "tables that share the streams, and that nobody writes to")
+	items      = flag.Int("items", 50_000, "in checkout's stock")
 	orderSize  = flag.Int("order-size", 300, "the bytes in each of checkout's orders")
 	cells      = flag.Int("cells", 9, "in the fleet that is at rest")
 )
@@ -27,7 +28,7 @@ var (
 const warmUp = 5 * time.Second
 
 // BenchmarkStream runs `cellstone bench checkout`, which checks its own books, on two cells that stand by for each other.
-// Meanwhile it samples the lag that status gives. One that is unknown counts as an hour.
+// Meanwhile it samples the lag that status gives.
 func BenchmarkStream(tb *testing.B) {
 	b := newBench(tb, 2)
 	b.createIdleTables()
@@ -37,14 +38,7 @@ func BenchmarkStream(tb *testing.B) {
 	awaitProfiles, cores := b.profileIfAsked("east-1"), b.meterCores()
 	var lags []time.Duration
 	for end := time.Now().Add(*duration - warmUp); time.Now().Before(end); time.Sleep(70 * time.Millisecond) {
-		status, err := b.admin.Status(b.Context())
-		b.must(err)
-		for _, s := range status.Streams {
-			if s.Lag == nil {
-				s.Lag = new(adminapi.MillisOf(time.Hour))
-			}
-			lags = append(lags, s.Lag.Duration())
-		}
+		lags = append(lags, b.lags()...)
 	}
 	b.ReportMetric(cores(), "cores")
 	awaitProfiles()
@@ -74,7 +68,7 @@ func (b *bench) createIdleTables() {
 // sell starts checkout. The function that it returns waits for the end, and reports the figures.
 func (b *bench) sell(writesPerSecond int, flags ...string) (finish func()) {
 	var output, progress bytes.Buffer
-	args := []string{"--dir", b.fleet.Dir(), "bench", "checkout", "--json", "--items=50000", "--duration", duration.String()}
+	args := []string{"--dir", b.fleet.Dir(), "bench", "checkout", "--json", fmt.Sprintf("--items=%d", *items), "--duration", duration.String()}
 	args = append(append(args, flags...), fmt.Sprintf("--rate=%d", writesPerSecond), fmt.Sprintf("--order-size=%d", *orderSize))
 	load := exec.CommandContext(b.Context(), fleettest.PlainBinary(b), args...)
 	load.Stdout, load.Stderr = &output, &progress
@@ -82,6 +76,8 @@ func (b *bench) sell(writesPerSecond int, flags ...string) (finish func()) {
 	return func() {
 		var result struct {
 			Correct    bool
+			Errors     float64 `json:"caller_errors"`
+			PerCore    float64 `json:"writes_per_core_s"`
 			WritesPerS float64 `json:"writes_per_s"`
 			P99Ms      float64 `json:"p99_ms"`
 		}
@@ -90,5 +86,7 @@ func (b *bench) sell(writesPerSecond int, flags ...string) (finish func()) {
 		}
 		b.ReportMetric(result.WritesPerS, "writes/s")
 		b.ReportMetric(result.P99Ms, "p99-ms")
+		b.ReportMetric(result.PerCore, "writes/core-s")
+		b.ReportMetric(result.Errors, "errors")
 	}
 }

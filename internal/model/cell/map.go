@@ -208,6 +208,8 @@ type Ledger struct {
 
 	// ClockSecret is the secret of the cell's kv.ClockKey. It never changes, and only nodes may see it.
 	ClockSecret string `json:"clock_secret,omitempty"`
+
+	Word *StandingWord `json:"standing_word,omitempty"` // The last that was given.
 }
 
 // Maintenance excuses one domain's absence for a while.

@@ -22,6 +22,8 @@ type StatusReport struct {
 	Counters Counters              `json:"counters"`
 	Use      Use                   `json:"use,omitzero"`
 
+	Word WordReport `json:"standing_word,omitzero"`
+
 	Build     string            `json:"build,omitempty"` // The program's version.
 	Protocols release.Protocols `json:"protocols,omitzero"`
 

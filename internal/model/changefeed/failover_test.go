@@ -15,7 +15,7 @@ func followOneRange(scans bool) (*span, *consumer) {
 	for s.move(); len(s.ranges) > 1; {
 		s.merge()
 	}
-	return s, &consumer{s.record.NewConsumer("whole", scans, feedcheck.KeysIn(whole)), must(s.advance(changefeed.Start(whole, scans)[0])).Parts}
+	return s, &consumer{Consumer: s.record.NewConsumer("whole", scans, feedcheck.KeysIn(whole)), cursor: must(s.advance(changefeed.Start(whole, scans)[0])).Parts}
 }
 
 // A span's stream stalls, the span splits, and only one half gets a new standby before the home is failed over.

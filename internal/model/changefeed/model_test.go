@@ -35,7 +35,12 @@ func TestConsumersAreRightOrTooOldWhenPiecesOfASpanFailOverAtDifferentPoints(t *
 	runModels(t, variant{splitsSpans: true})
 }
 
-type variant struct{ alwaysScans, splitsSpans bool }
+func TestExcerptsAreRightHoweverLongAgoTheyWereRead(t *testing.T) {
+	t.Run("one span", func(t *testing.T) { runModels(t, variant{readsAhead: true}) })
+	t.Run("pieces", func(t *testing.T) { runModels(t, variant{readsAhead: true, splitsSpans: true}) })
+}
+
+type variant struct{ alwaysScans, splitsSpans, readsAhead bool }
 
 func runModels(t *testing.T, v variant) {
 	t.Parallel()
@@ -46,6 +51,9 @@ func runModels(t *testing.T, v variant) {
 		}
 	}
 	t.Log(seen)
+	if v.readsAhead && seen["read ahead"] == 0 {
+		t.Error("no excerpt was taken")
+	}
 	for _, what := range []string{"delivered", "dropped", "too old", "finished"} {
 		if seen[what] == 0 {
 			t.Errorf("nothing was %s", what)
@@ -70,12 +78,14 @@ type span struct {
 	rows   map[rowKey]kv.Item
 	ranges []*modelRange
 
-	entries     []entry
-	wall        kv.Timestamp
-	eighths     [8]eighth
-	logSize     uint64
-	scansFirst  bool
-	clocksAgree bool // A new home is not behind the old one.
+	entries       []entry
+	wall          kv.Timestamp
+	eighths       [8]eighth
+	logSize       uint64
+	scansFirst    bool
+	readsAhead    bool
+	excerptsTaken int
+	clocksAgree   bool // A new home is not behind the old one.
 
 	// borders are where the span has been split. Each piece moves and fails over by itself.
 	borders []keyspace.Position
@@ -290,14 +300,21 @@ func (r *modelRange) scan(op kv.Op) (page kv.Result) {
 type consumer struct {
 	*feedcheck.Consumer
 	cursor changefeed.Cursor
+	ahead  []answeredExcerpt
+}
+
+type answeredExcerpt struct {
+	changefeed.Excerpt
+	result kv.Result
 }
 
 func (s *span) advance(p changefeed.Part) (changefeed.Page, error) {
-	cmd := kv.Command{Ops: []kv.Op{p.Request(1)}}
-	if err := cmd.Validate(); err != nil {
-		return changefeed.Page{}, err
-	}
-	var result kv.Result
+	return p.Advance(new(s.read(p.Request(1))))
+}
+
+func (s *span) read(op kv.Op) (result kv.Result) {
+	cmd := kv.Command{Ops: []kv.Op{op}}
+	must(0, cmd.Validate())
 	s.inBatch(cmd.Position(), func(r *modelRange) {
 		if cmd.Ops[0].Feed {
 			result = must(r.logs.Read(&cmd, nil))
@@ -306,7 +323,7 @@ func (s *span) advance(p changefeed.Part) (changefeed.Page, error) {
 		}
 	})
 	result.Epoch = s.at(cmd.Position()).epoch
-	return p.Advance(&result)
+	return result
 }
 
 func (s *span) newConsumer() *consumer {
@@ -324,18 +341,40 @@ func (s *span) newConsumer() *consumer {
 			s.write()
 		}
 	}
-	return &consumer{s.record.NewConsumer(fmt.Sprint(segment, scans), scans, feedcheck.KeysIn(segment)), begun.Joined()}
+	return &consumer{Consumer: s.record.NewConsumer(fmt.Sprint(segment, scans), scans, feedcheck.KeysIn(segment)), cursor: begun.Joined()}
 }
 
 // step advances one part of a consumer's cursor, by way of its text.
 func (s *span) step(c *consumer, i int) (caughtUp bool, _ error) {
-	page, err := s.advance(c.cursor[i])
+	page, err := s.nextPage(c, c.cursor[i])
 	if err != nil {
 		return false, err
 	}
 	c.TakePage(page)
 	c.cursor, err = changefeed.ParseCursor(slices.Replace(c.cursor, i, i+1, page.Parts...).String())
 	return page.CaughtUp && len(page.Parts) == 1, err
+}
+
+// nextPage takes any excerpt that continues from a part's place, however long ago that was read, and reads some more.
+func (s *span) nextPage(c *consumer, p changefeed.Part) (page changefeed.Page, err error) {
+	if !s.readsAhead {
+		return s.advance(p)
+	}
+	i := slices.IndexFunc(c.ahead, func(e answeredExcerpt) (ok bool) {
+		page, ok = p.AdvanceBy(e.Excerpt, &e.result)
+		return ok
+	})
+	if i >= 0 {
+		c.ahead = slices.Delete(c.ahead, i, i+1)
+		s.excerptsTaken++
+	} else if page, err = s.advance(p); err != nil {
+		return page, err
+	}
+	for first := page.Parts[0].NextRecord(); first < page.Backlog.End && len(c.ahead) < 50; {
+		e := page.Parts[0].Excerpt(first, first+1+s.Uint64N(3))
+		c.ahead, first = append(c.ahead, answeredExcerpt{e, s.read(e.Request())}), e.End()
+	}
+	return page, nil
 }
 
 func (s *span) catchUp(c *consumer) error {
@@ -353,7 +392,7 @@ func (s *span) catchUp(c *consumer) error {
 
 func runModel(seed uint64, v variant, seen map[string]int) error {
 	s := &span{Rand: rand.New(rand.NewPCG(seed, 0)), wall: 1 << 40, logSize: math.MaxUint32, clocksAgree: seed%3 == 0}
-	s.scansFirst = s.clocksAgree || v.alwaysScans
+	s.scansFirst, s.readsAhead = s.clocksAgree || v.alwaysScans, v.readsAhead
 	if seed%4 == 0 {
 		s.logSize = 2000
 	}
@@ -378,6 +417,13 @@ func runModel(seed uint64, v variant, seen map[string]int) error {
 	if v.splitsSpans {
 		events = append(events, s.splitSpan)
 	}
+	if v.readsAhead { // A page holds dozens of writes.
+		events = append(events, func() {
+			for range 40 {
+				s.write()
+			}
+		})
+	}
 	for eagerness, i := 3+s.IntN(15), 0; i < 200; i++ {
 		switch n := s.IntN(20); {
 		case n < 3:
@@ -399,6 +445,7 @@ func runModel(seed uint64, v variant, seen map[string]int) error {
 		seen["delivered"] += c.Delivered
 		seen["dropped"] += c.Dropped
 	}
+	seen["read ahead"] += s.excerptsTaken
 	return s.check()
 }
 

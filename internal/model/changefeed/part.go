@@ -79,6 +79,7 @@ type Page struct {
 	Changes  []Change
 	Parts    []Part // They take the place of the part that asked.
 	CaughtUp bool   // The last of those has had every change that was acknowledged before the request was sent.
+	Backlog  Backlog
 }
 
 // Dropped says that a segment has lost all its changes after a stamp, as far as they have been delivered.
@@ -113,17 +114,18 @@ func (p Part) Advance(result *kv.Result) (Page, error) {
 	if p.Begun() && p.scan.state == scanning {
 		return p.advanceScan(result)
 	}
-	if len(result.Items) != 1 {
-		return Page{}, codec.ErrMalformed
-	}
-	a, err := parseAnswer(result.Items[0].Value)
+	a, err := answerIn(result)
 	if err != nil {
 		return Page{}, err
 	}
+	return p.advance(&a)
+}
+
+func (p Part) advance(a *answer) (page Page, err error) {
 	if a.verdict != goesOn {
 		return Page{}, errorOfVerdict[a.verdict]
 	}
-	page := Page{CaughtUp: a.caughtUp}
+	page = Page{CaughtUp: a.caughtUp, Backlog: p.backlogAfter(a)}
 	if a.dropped != nil {
 		page.Dropped = &Dropped{Segment: p.segment, After: *a.dropped}
 		if p.scan.state != noScan && p.scan.through.After(*a.dropped) {
@@ -131,7 +133,7 @@ func (p Part) Advance(result *kv.Result) (Page, error) {
 		}
 	}
 	for i, next := range a.places {
-		part := Part{place: next, scan: p.scanAfter(&a, next, a.caughtUp && i == len(a.places)-1)}
+		part := Part{place: next, scan: p.scanAfter(a, next, a.caughtUp && i == len(a.places)-1)}
 		page.Parts, page.CaughtUp = append(page.Parts, part), a.caughtUp && part.scan.state != scanning
 	}
 	for blocks := codec.NewReader(a.blocks); blocks.More() && err == nil; {

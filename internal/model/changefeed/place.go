@@ -84,6 +84,12 @@ type answer struct {
 	// dropped is set if the changes that the consumer has had after this stamp are not in the range's history.
 	dropped *Stamp
 
+	// assumed is the stamp before an Excerpt.
+	assumed *Stamp
+
+	// left counts the records that the log has beyond the last place. Those of this page had recordSize bytes on average.
+	left, recordSize uint64
+
 	places   []place // They cover the segment.
 	caughtUp bool    // The last of them is at the end of its log.
 	blocks   []byte  // Each is an epoch, and a block after its length.
@@ -92,22 +98,34 @@ type answer struct {
 func (a *answer) encode() []byte {
 	b := make([]byte, 0, len(a.blocks)+(1+len(a.places))*4*minPlaceSize)
 	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, a.verdict), a.lossEpoch), a.caughtUp)
-	if b = codec.AppendBool(b, a.dropped != nil); a.dropped != nil {
-		b = appendStamp(b, *a.dropped)
+	for _, s := range [...]*Stamp{a.dropped, a.assumed} {
+		if b = codec.AppendBool(b, s != nil); s != nil {
+			b = appendStamp(b, *s)
+		}
 	}
-	b = codec.AppendUint(b, len(a.places))
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.left), a.recordSize), len(a.places))
 	for i := range a.places {
 		b = appendPlace(b, &a.places[i])
 	}
 	return append(b, a.blocks...)
 }
 
+func answerIn(result *kv.Result) (answer, error) {
+	if len(result.Items) != 1 {
+		return answer{}, codec.ErrMalformed
+	}
+	return parseAnswer(result.Items[0].Value)
+}
+
 func parseAnswer(b []byte) (answer, error) {
 	r := codec.NewReader(b)
 	a := answer{verdict: verdict(r.UintUpTo(uint64(historyLost))), lossEpoch: r.Uint(), caughtUp: r.Bool()}
-	if r.Bool() {
-		a.dropped = new(readStamp(r))
+	for _, s := range [...]**Stamp{&a.dropped, &a.assumed} {
+		if r.Bool() {
+			*s = new(readStamp(r))
+		}
 	}
+	a.left, a.recordSize = r.Uint(), r.Uint()
 	for range r.Count(minPlaceSize) {
 		a.places = append(a.places, readPlace(r))
 	}

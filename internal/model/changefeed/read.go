@@ -33,6 +33,7 @@ type reader struct {
 	rangeEpoch  uint64
 	sharedTable string
 	room        int
+	records     uint64 // The most that the page may have.
 	withheld    Withheld
 }
 
@@ -46,6 +47,8 @@ func (ls *Logs) Read(cmd *kv.Command, withheld Withheld) (kv.Result, error) {
 		place: readPlace(encoded), answer: answer{lossEpoch: ls.span.LossEpoch},
 		rangeEpoch: ls.epoch, sharedTable: cmd.SharedTable, room: pageSizeOf(&cmd.Ops[0]), withheld: withheld,
 	}
+	isExcerpt := encoded.More()
+	r.records = recordsAskedFor(encoded)
 	if encoded.Finish() != nil || r.log != cmd.Position() || r.step == beginning && r.log != r.segment.First {
 		return kv.Failure(kv.BadRequest, "the place in the change feed is malformed"), nil
 	}
@@ -53,7 +56,11 @@ func (ls *Logs) Read(cmd *kv.Command, withheld Withheld) (kv.Result, error) {
 		return resultOf(&answer{verdict: otherGeneration}), nil
 	}
 	r.current = ls.covering(r.log)
-	err := r.run()
+	run := r.run
+	if isExcerpt {
+		run = r.readExcerpt
+	}
+	err := run()
 	if errors.Is(err, errMissingRow) {
 		return resultOf(&answer{verdict: historyLost}), nil
 	}
@@ -221,8 +228,8 @@ func (r *reader) searchLeftOf(p keyspace.Position) {
 }
 
 func (r *reader) readPage() error {
-	l, withheld := r.current, false
-	for end := min(l.next, r.next+maxPageRecords); r.next < end && r.room > 0; r.next++ {
+	l, withheld, first, room := r.current, false, r.next, r.room
+	for end := min(l.next, r.next+r.records); r.next < end && r.room > 0; r.next++ {
 		record, err := l.record(r.next)
 		if err != nil || !r.narrowTo(record.last) {
 			return err
@@ -244,6 +251,9 @@ func (r *reader) readPage() error {
 	if r.next < l.next || r.narrowTo(l.last) {
 		r.epoch = 0
 		r.answer.places, r.answer.caughtUp = append(r.answer.places, r.place), r.next == l.next || withheld
+	}
+	if r.next > first && !withheld {
+		r.answer.left, r.answer.recordSize = l.next-r.next, uint64(room-r.room)/(r.next-first)
 	}
 	return nil
 }
@@ -304,12 +314,21 @@ func (r *reader) wanted(record *record) ([]byte, error) {
 // Rehearse visits the keys of the records that a consumer's scan is likely to read, so that they can be read ahead. Visit
 // returns the size of the record, or false to stop.
 func Rehearse(op *kv.Op, visit func(key []byte) (size int, found bool)) {
-	p := readPlace(codec.NewReader(op.After))
-	for i, room, found := uint64(0), pageSizeOf(op), p.step == reading; found && i < maxPageRecords && room > 0; i++ {
+	encoded := codec.NewReader(op.After)
+	p, records := readPlace(encoded), recordsAskedFor(encoded)
+	for i, room, found := uint64(0), pageSizeOf(op), p.step == reading; found && i < records && room > 0; i++ {
 		var size int
 		size, found = visit(recordKey(p.log, p.next+i))
 		room -= size
 	}
+}
+
+// recordsAskedFor reads what follows the place in a request.
+func recordsAskedFor(rest *codec.Reader) uint64 {
+	if rest.More() {
+		return rest.UintUpTo(maxPageRecords)
+	}
+	return maxPageRecords
 }
 
 func pageSizeOf(op *kv.Op) int { return min(op.Limit*pageUnit, MaxPageSize) }

@@ -16,6 +16,9 @@ type Keeper struct {
 
 	// Added is the revision that named it. A home whose role is older has never counted it.
 	Added Revision `json:"added"`
+
+	// A Candidate copies, but confirms nothing, so no failover needs it. It ceases to be one once its log is verified.
+	Candidate bool `json:"candidate,omitempty"`
 }
 
 // IsLost reports whether an operator has forgotten the keeper's cell. It is then in no cell, and never answers.
@@ -36,8 +39,7 @@ func (t Table) WantsKeeper() bool {
 	return !t.NoStandby && (t.WaitRemote || t.Keeper || ofInventory)
 }
 
-// Keepers returns the keepers of the present epoch, the older first. A failover reads them all, and a cold home is compared
-// with them all.
+// Keepers returns the keepers of the present epoch, the older first. A cold home is compared with them all.
 func (s Span) Keepers() (keepers []Keeper) {
 	for _, k := range []*Keeper{s.OldKeeper, s.Keeper} {
 		if k != nil {
@@ -45,6 +47,14 @@ func (s Span) Keepers() (keepers []Keeper) {
 		}
 	}
 	return keepers
+}
+
+// WithoutCandidate returns the span with only those keepers that may have confirmed a write. A failover reads them all.
+func (s Span) WithoutCandidate() Span {
+	if s.Keeper != nil && s.Keeper.Candidate {
+		s.Keeper = nil
+	}
+	return s
 }
 
 // Tails returns the logs that the new home of a failover has yet to show that it has applied.

@@ -58,7 +58,7 @@ func (s Span) CheckFollows(old Span) error {
 		{s.Standby != nil && slices.ContainsFunc(s.RetiredCopies, func(r RetiredCopy) bool { return r.Fallback }), "a fallback beside a standby"},
 		{slices.ContainsFunc(s.Followers(), func(f Follower) bool { return f.Cell == s.Home.Cell }), "a follower in its home's cell"},
 		{slices.ContainsFunc(s.Keepers(), func(k Keeper) bool { return k.Cell == s.Home.Cell || s.System() }), "a keeper in its home's cell, or for jobs"},
-		{!newEpoch && old.Keeper != nil && !slices.ContainsFunc(s.Keepers(), old.Keeper.isNamedLike), "dropped a keeper that may still count"},
+		{!newEpoch && old.WithoutCandidate().Keeper != nil && !slices.ContainsFunc(s.Keepers(), old.Keeper.isNamedLike), "dropped a keeper that may still count"},
 		{newEpoch && (s.OldKeeper != nil || s.Keeper != nil && slices.ContainsFunc(old.Keepers(), s.Keeper.isNamedLike)), "a log of two epochs"},
 	} {
 		if rule.broken {

@@ -28,6 +28,7 @@ func Parse(text []byte) (Spec, error) {
 	if err == nil {
 		spec.completeDestinations()
 		err = spec.Validate()
+		spec.Count = spec.Scale.Clamp(spec.Count)
 	}
 	if bad, ok := errors.AsType[*FieldError](err); ok {
 		bad.Line = lines.of(bad.Field)
@@ -168,10 +169,10 @@ func (l lines) decodeField(node *yaml.Node, field, key string, into reflect.Valu
 }
 
 // zeroStandsForDefault reports whether a field that is zero would be taken for one that was left out. A cpu or a memory
-// of zero does mean no limit, as it does elsewhere.
+// of zero does mean no limit, as it does elsewhere, and a field that is tagged so does mean zero.
 func zeroStandsForDefault(f reflect.StructField) bool {
 	plain := slices.Contains([]reflect.Type{
 		reflect.TypeFor[string](), reflect.TypeFor[int](), reflect.TypeFor[Duration](), reflect.TypeFor[Mode](),
 	}, f.Type)
-	return plain && strings.HasSuffix(f.Tag.Get("json"), ",omitempty")
+	return plain && strings.HasSuffix(f.Tag.Get("json"), ",omitempty") && f.Tag.Get("file") != "zero"
 }

@@ -48,6 +48,7 @@ type Order struct {
 	Forget bool `json:"forget,omitempty"`
 
 	Left  time.Duration `json:"left_ns,omitempty"` // From when the node asked.
+	Meter bool          `json:"meter,omitempty"`
 	Stop  bool          `json:"stop,omitempty"`
 	Grace time.Duration `json:"grace_ns,omitempty"`
 
@@ -55,6 +56,7 @@ type Order struct {
 	Spec    *Template `json:"spec,omitempty"`
 	Boot    cell.Boot `json:"boot,omitempty"`
 	Pool    string    `json:"pool,omitempty"`
+	Class   Class     `json:"class,omitempty"`
 	Granted GrantTime `json:"granted,omitempty"`
 	Cell    string    `json:"cell,omitempty"` // That granted it, unless that is the node's own.
 

@@ -38,15 +38,25 @@ type Spec struct {
 
 	Template
 
+	Team     string       `json:"team,omitempty"`
 	Priority int          `json:"priority"` // Higher goes first.
 	Pool     string       `json:"pool"`
 	Region   string       `json:"region,omitempty"`
 	Spread   List[Spread] `json:"spread,omitempty"`
 
+	// Preemptible tasks run in any pool that is open to them, Pool first, and give way to checkout and to any higher priority.
+	Preemptible bool `json:"preemptible,omitempty"`
+
+	// These are for a batch job. TimeLimit counts from when it is due, and the jobs in After have succeeded.
+	Schedule  *Schedule    `json:"schedule,omitempty"`
+	After     List[string] `json:"after,omitempty"`
+	TimeLimit Duration     `json:"time_limit,omitempty"`
+
 	// Retries is how often each task of a batch job may fail and be run again.
 	// Losing its node is not a failure.
 	Retries int `json:"retries"`
 
+	Scale  *Scale   `json:"scale,omitempty"` // Count is then only where a new service starts.
 	Update Update   `json:"update"`
 	Grace  Duration `json:"grace"` // From SIGTERM to SIGKILL.
 }
@@ -104,6 +114,12 @@ type Health struct {
 type Update struct {
 	Parallel int      `json:"parallel"` // How many may be unavailable at once.
 	Settle   Duration `json:"settle"`   // How long a new task is healthy before it counts.
+
+	// Surge is how many extra tasks start first. It takes the place of Parallel, and no task is then missing.
+	Surge int `json:"surge,omitempty" file:"zero"`
+
+	// Canary is how many tasks run the new version before the update waits to be promoted.
+	Canary int `json:"canary,omitempty" file:"zero"`
 }
 
 // Resources are what a task needs, or what a node has for tasks.
@@ -119,6 +135,9 @@ func Defaults() Spec {
 		Update: Update{Parallel: 1, Settle: Duration(2 * time.Second)}, Grace: Duration(10 * time.Second),
 	}
 }
+
+// ForCheckout reports whether the job goes before all batch and preemptible work.
+func (s *Spec) ForCheckout() bool { return s.Pool == cell.PoolCheckout && !s.Preemptible }
 
 // Needs returns what to set aside for one task. One that states nothing counts
 // as small, and may use what its neighbors leave.

@@ -98,4 +98,10 @@ type Delegation struct {
 	// Untrusted is set unless the submitter is an admin, who could get a node's certificate anyway. The tasks then run on
 	// no node whose Fitness is TrustedOnly.
 	Untrusted bool `json:"untrusted,omitempty"`
+
+	// Team is the job's. It tells a node who may read the tasks' output.
+	Team string `json:"team,omitempty"`
+
+	// OwnPool is set for a preemptible job whose submitter may use no other.
+	OwnPool bool `json:"own_pool,omitempty"`
 }

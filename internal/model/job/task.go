@@ -68,6 +68,10 @@ const (
 	EnvAddr       = "CELLSTONE_ADDR"
 	EnvToken      = "CELLSTONE_TOKEN"
 
+	// A job may set these two itself.
+	EnvAddrs = "CELLSTONE_ADDRS" // EnvAddr, and then some other nodes, with commas between.
+	EnvCA    = "CELLSTONE_CA"    // The path of the authority's certificate, if the fleet has TLS.
+
 	envPort = "CELLSTONE_PORT_"
 )
 
@@ -77,6 +81,14 @@ func EnvPort(name string) string { return envPort + strings.ToUpper(name) }
 func isReserved(name string) bool {
 	return strings.HasPrefix(name, envPort) || slices.Contains([]string{EnvJob, EnvTask, EnvLeaseEpoch, EnvNode, EnvHost, EnvAddr, EnvToken}, name)
 }
+
+// A Class says how a node keeps a task from the work that it must give way to. Other tasks have none.
+type Class string
+
+const (
+	Preemptible Class = "preemptible"  // It gets only the CPU that nothing else wants.
+	BesideStore Class = "beside_store" // Its I/O and its disk space are limited too.
+)
 
 // An Assignment tells a node to run a task under one lease.
 type Assignment struct {
@@ -88,10 +100,13 @@ type Assignment struct {
 	// because its disk, which may be old or empty, cannot prove that it never ran.
 	Boot cell.Boot `json:"boot"`
 
-	// These two matter only until the task has started. Token makes EnvToken, on any goroutine. The runner calls it
+	// These three matter only until the task has started. Token makes EnvToken, on any goroutine. The runner calls it
 	// once the task's files are in place, so that the token outlives every revocation from before the start.
 	Spec  Template      `json:"spec"`
+	Class Class         `json:"class,omitempty"`
 	Token func() string `json:"-"`
+
+	Meter bool `json:"meter,omitempty"` // It asks for Report.Load.
 
 	// Stop gives notice: SIGTERM, and SIGKILL once Grace has passed. The lease must
 	// be renewed meanwhile. Notice cannot be taken back, but can be shortened.
@@ -137,6 +152,8 @@ type Report struct {
 	Ports   map[string]int `json:"ports,omitempty"`
 	Healthy bool           `json:"healthy,omitempty"` // Running, not under notice, and passing its check if it has one.
 
+	Load CPU `json:"load,omitempty"` // The CPU that it has used lately. Zero unless that has been measured.
+
 	Outcome  Outcome `json:"outcome,omitempty"`
 	ExitCode int     `json:"exit_code,omitempty"` // 128 plus the signal if one ended it, and -1 if it is unknown or never ran.
 
@@ -152,6 +169,9 @@ type Fitness struct {
 
 	// NoImages says why it cannot run images. It is empty if it can.
 	NoImages string `json:"no_images,omitempty"`
+
+	// Confines says that it can run tasks of the class BesideStore.
+	Confines bool `json:"confines,omitempty"`
 
 	// Exposure says what its tasks can reach that they should not. It is empty if the node keeps them apart.
 	Exposure string `json:"exposure,omitempty"`

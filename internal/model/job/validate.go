@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
-
-	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
 // The limits on a Spec.
@@ -24,8 +22,10 @@ const (
 	MaxSize  = 64 << 10 // Of its YAML, and of its JSON.
 	MaxGrace = time.Hour
 
-	maxFiles = 64
-	maxPorts = 16
+	maxPriority = 100
+	maxExtra    = 1000
+	maxFiles    = 64
+	maxPorts    = 16
 )
 
 // ErrInvalid is wrapped by every error that Parse and Validate return.
@@ -87,16 +87,21 @@ func (s Spec) Validate() error {
 	known := !slices.ContainsFunc(s.Spread, func(over Spread) bool { return over != OverDomains && over != OverCells })
 	return cmp.Or(
 		CheckName(s.Name),
+		CheckTeam(cmp.Or(s.Team, "none")),
 		require(s.Kind == Batch || s.Kind == Service, "kind", "it is %s or %s, not %q", Batch, Service, s.Kind),
 		between("count", s.Count, 0, MaxCount),
 		require(s.Count > 0 || s.Kind == Service, "count", "a batch job has at least 1 task"),
 		s.Template.validate(),
-		between("priority", s.Priority, 0, 100),
-		require(s.Pool == cell.PoolBatch || s.Pool == cell.PoolCheckout, "pool", "it is %s or %s, not %q", cell.PoolBatch, cell.PoolCheckout, s.Pool),
+		between("priority", s.Priority, 0, maxPriority),
+		CheckPool(s.Pool),
 		require(known, "spread", "it lists %s, %s or both, not %q", OverDomains, OverCells, s.Spread),
 		between("retries", s.Retries, 0, 1000),
 		between("update.parallel", s.Update.Parallel, 1, MaxCount),
 		between("update.settle", s.Update.Settle, 0, Duration(time.Hour)),
+		between("update.surge", s.Update.Surge, 0, maxExtra),
+		between("update.canary", s.Update.Canary, 0, maxExtra),
+		s.validateScale(),
+		s.validateTiming(),
 		between("grace", s.Grace, 0, Duration(MaxGrace)),
 		require(len(encoded) <= MaxSize, "", "a job takes at most %v, and this one %v; fetch large inputs as files", Bytes(MaxSize), Bytes(len(encoded))),
 	)

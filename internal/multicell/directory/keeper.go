@@ -40,18 +40,26 @@ func (k keeperRules) tend(s fleet.Span) {
 	case s.OldKeeper != nil && k.mayDrop(s):
 		s.OldKeeper = nil
 		k.put(s, "dropped its old keeper")
-	case s.OldKeeper == nil && k.mustGo(s):
+	case k.mustGo(s) && (s.OldKeeper == nil || s.Keeper.Candidate):
 		if k.ailing(*s.Keeper) && k.live(s.Keeper.Cell) {
 			until := k.wall.Add(shunInSilences * k.pace.Silence)
 			k.amend(s, func(n *note) { n.Keepers.Shunned, n.Keepers.Until = s.Keeper.Cell, until })
 		}
 		next := k.successor(s)
-		s.OldKeeper, s.Keeper = s.Keeper, nil
+		if !s.Keeper.Candidate {
+			s.OldKeeper = s.Keeper
+		}
+		s.Keeper = nil
 		k.put(k.withKeeper(s, next), "changed its keeper")
+	case hasCandidate(s) && k.report(s).Verified:
+		s.Keeper = &fleet.Keeper{Copy: s.Keeper.Copy, Added: s.Keeper.Added}
+		k.put(s, "counts on its keeper")
 	case k.due(s):
 		k.put(k.withKeeper(s, k.choose(s, "")), "has a keeper")
 	}
 }
+
+func hasCandidate(s fleet.Span) bool { return s.Keeper != nil && s.Keeper.Candidate }
 
 func (k keeperRules) wanted(s fleet.Span) bool {
 	return k.namesKeepers && k.tableOf(s).WantsKeeper()
@@ -64,15 +72,16 @@ func (k keeperRules) due(s fleet.Span) bool {
 
 // unsettled reports whether tend means to change a span.
 func (k keeperRules) unsettled(s fleet.Span) bool {
-	return s.OldKeeper != nil || k.mustGo(s) || k.due(s)
+	return s.OldKeeper != nil || hasCandidate(s) || k.mustGo(s) || k.due(s)
 }
 
-// withKeeper returns a span with a new log in a cell, unless the name is "".
+// withKeeper returns a span with a new log in a cell, unless the name is "". Only a home can verify a log, and it may die first.
+// So beside a standby that a failover could promote, the log begins as a candidate.
 func (k keeperRules) withKeeper(s fleet.Span, cellName string) fleet.Span {
 	if cellName == "" {
 		return s
 	}
-	s.Keeper = &fleet.Keeper{Copy: k.newCopy(s, cellName), Added: k.nextRevision(s)}
+	s.Keeper = &fleet.Keeper{Copy: k.newCopy(s, cellName), Added: k.nextRevision(s), Candidate: s.Standby != nil && k.live(s.Standby.Cell)}
 	if k.Notes[s.ID].Keepers.WrittenOff == cellName {
 		k.amend(s, func(n *note) { n.Keepers.WrittenOff = "" })
 	}
@@ -80,7 +89,7 @@ func (k keeperRules) withKeeper(s fleet.Span, cellName string) fleet.Span {
 }
 
 // withFirstKeeper is for a span that a failover promotes, so that its writes can wait as soon as it opens. One that moves has a
-// standby for that, and gets its keeper once it is open. A log that its home never verified would hold up a failover.
+// standby for that, and gets its keeper once it is open.
 func (k keeperRules) withFirstKeeper(s fleet.Span, except string) fleet.Span {
 	if !k.wanted(s) {
 		return s
@@ -186,7 +195,7 @@ func (k keeperRules) mustGo(s fleet.Span) bool {
 	}
 	covered := !k.exposed(s) && k.standing(s, *s.Standby).ready()
 	if k.ailing(*s.Keeper) || !slices.Contains(k.suitable(s), s.Keeper.Cell) {
-		return covered || len(k.candidates(s, s.Keeper.Cell)) > 0
+		return covered || s.Keeper.Candidate || len(k.candidates(s, s.Keeper.Cell)) > 0
 	}
 	present := k.distance(s, s.Keeper.Cell)
 	further := func(name string) bool { return k.distance(s, name) > present }

@@ -19,6 +19,8 @@ type modelLogs struct {
 
 	logsSilent, logsUnverified, logsFull, logsHaveGaps bool
 
+	coversNoLog bool // Its standbys never catch up with an old keeper.
+
 	coldIn      fleet.Epoch // Its homes of this epoch wait for their keepers, and have since coldSince.
 	coldSince   time.Duration
 	lacksLogged bool
@@ -59,7 +61,7 @@ func (c *modelCell) reportLogs(s fleet.Span, account *fleet.SpanReport) {
 		account.WaitsFor, account.Behind, account.Waited = s.Keeper.Table, c.lacksLogged, c.w.now-c.coldSince
 	} else if s.OldKeeper != nil && s.Standby != nil {
 		since := c.dismissed[s.OldKeeper.Table]
-		account.OldKeeperCovered = since != 0 && c.w.cell(s.Standby.Cell).flowed[s.Standby.Stream] > since
+		account.OldKeeperCovered = !c.coversNoLog && since != 0 && c.w.cell(s.Standby.Cell).flowed[s.Standby.Stream] > since
 	}
 	if i := slices.IndexFunc(s.Tails(), func(k fleet.Keeper) bool { return !c.tailsRead[k.Table] }); i >= 0 {
 		account.AwaitsTail, account.Cuts, account.Enacted = s.Tails()[i].Table, nil, false
@@ -337,6 +339,52 @@ func TestAForgottenKeeperStillKeepsAFailoverFromBeingWhole(t *testing.T) {
 	k.standby.down = false
 	if k.run(10 * time.Second); k.record().OldKeeper != nil {
 		t.Fatalf("got %+v", k.record())
+	}
+}
+
+// The new cell has none of the old one's log.
+func TestACellThatTakesAForgottenKeepersNameBeginsANewLog(t *testing.T) {
+	k := newKeptSpan(t, 4)
+	old := *k.record().Keeper
+	k.keeper.down, k.home.coversNoLog = true, true
+	k.run(5 * time.Second)
+	k.failOver(k.keeper, true)
+	if _, err := perform[adminapi.Forgotten](k.world, MethodForget, adminapi.ForgetRequest{Cell: k.keeper.name, All: true}); err != nil {
+		t.Fatal(err)
+	}
+	heir := k.addCell(k.keeper.name, k.keeper.nodes)
+	if !k.until(time.Minute, heir.registered) {
+		t.Fatal("the new cell was not admitted")
+	}
+	k.run(10 * time.Second)
+	s := k.record()
+	if slices.Contains(s.Logs(), old) || s.OldKeeper == nil || logObstacle(s, terms{}, k.current.view.cells).Code != adminapi.CodeKeeperUnreachable {
+		t.Fatalf("got %+v", s)
+	}
+}
+
+func TestACandidateThatIsNeverVerifiedHoldsUpNoFailoverAndLeavesNoOldKeeper(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	k.keeper.logsUnverified = true
+	if !k.until(5*time.Minute, func() bool { return hasCandidate(k.record()) }) {
+		t.Fatalf("got %+v", k.record())
+	}
+	k.expectKeepers("", "")
+	k.expectProblem(CodeNoKeeper, "payments")
+	if reply, err := perform[adminapi.Failover](k.world, MethodFailover, adminapi.FailoverRequest{Cell: k.home.name, MaxLoss: time.Hour, DryRun: true}); !reply.Whole {
+		t.Fatalf("got %+v, %v", reply, err)
+	}
+	if k.until(time.Minute, func() bool { return !hasCandidate(k.record()) }); len(k.record().Logs()) > 0 {
+		t.Fatalf("got %+v", k.record())
+	}
+}
+
+func TestStatusNamesTheHomesWhoseKeepersAreUnverified(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	for _, k.keeper.logsUnverified = range []bool{false, true} {
+		if o, _ := perform[Overview](k.world, MethodOverview, nil); slices.Contains(o.UnverifiedLogs, k.home.name) != k.keeper.logsUnverified {
+			t.Errorf("got %q", o.UnverifiedLogs)
+		}
 	}
 }
 

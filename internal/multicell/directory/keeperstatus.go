@@ -29,7 +29,7 @@ func (k keeperRules) problems() (problems []adminapi.Problem) {
 			problems = append(problems, problem(CodeKeeperFull, format, full[0].Keeper.Cell, table.Name, len(full)))
 		}
 		bare := slices.DeleteFunc(spans, func(s fleet.Span) bool {
-			return s.Keeper != nil && !s.Keeper.IsLost() && k.silence(s.Keeper.Cell) < liveFor
+			return s.Keeper != nil && !s.Keeper.Candidate && !s.Keeper.IsLost() && k.silence(s.Keeper.Cell) < liveFor
 		})
 		if len(bare) > 0 && k.hasCellsFor(table) {
 			problems = append(problems, problem(CodeNoKeeper, "table %s has spans with no keeper that answers (%d); one %s", table.Name, len(bare), k.holdUp(bare[0])))
@@ -88,6 +88,8 @@ func (k keeperRules) holdUp(s fleet.Span) string {
 	switch {
 	case s.State() != fleet.Steady || !k.mayRevise(s) || !k.reportsOpen(s):
 		return k.draft.holdUp(s)
+	case hasCandidate(s) && !k.mustGo(s):
+		return k.waitsOn(s.Keeper.Cell, "to begin its log")
 	case s.OldKeeper != nil:
 		return "waits for its standby to have all that its old keeper has"
 	case s.Keeper != nil && !k.mustGo(s):

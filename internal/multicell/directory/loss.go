@@ -269,7 +269,7 @@ func describeSpan(s fleet.Span) adminapi.SpanStatus {
 	for _, r := range s.RetiredLogs {
 		status.RetiredCopies = append(status.RetiredCopies, r.Cell)
 	}
-	if s.Keeper != nil {
+	if s.Keeper != nil && !s.Keeper.Candidate {
 		status.Keeper = s.Keeper.Cell
 	}
 	if s.OldKeeper != nil {

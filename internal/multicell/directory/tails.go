@@ -37,7 +37,7 @@ func (s sighting) log(span fleet.Span, k fleet.Keeper) (_ fleet.LogReport, heard
 func checkLogs(s fleet.Span, sightings map[string]sighting) (worst logFault, culprit fleet.Keeper) {
 	standby := sightings[s.Standby.Cell].standing(s, *s.Standby).stream
 	reached := standby.Watermark
-	for _, k := range s.Keepers() {
+	for _, k := range s.WithoutCandidate().Keepers() {
 		report, heard := sightings[k.Cell].log(s, k)
 		fault := logsSound
 		switch {
@@ -53,6 +53,19 @@ func checkLogs(s fleet.Span, sightings map[string]sighting) (worst logFault, cul
 		}
 	}
 	return worst, culprit
+}
+
+// homesOfUnverifiedLogs returns Overview.UnverifiedLogs.
+func homesOfUnverifiedLogs(m *fleet.Map, sightings map[string]sighting) (homes []string) {
+	for _, s := range m.Spans {
+		if s.Standby == nil || len(s.Keepers()) == 0 || slices.Contains(homes, s.Home.Cell) {
+			continue
+		}
+		if fault, _ := checkLogs(s, sightings); fault == logUnverified || fault == logDisjoint {
+			homes = append(homes, s.Home.Cell)
+		}
+	}
+	return homes
 }
 
 // logObstacle refuses a failover that might drop an acknowledged write which waited, unless its terms accept an unknown loss.
@@ -108,7 +121,7 @@ func (a assessment) isWhole() bool {
 // than that, because a transfer may have counted on a log.
 func (a assessment) passLogs(s *fleet.Span, retired *fleet.RetiredCopy) {
 	_, _, ofInventory := inventory.SplitTableName(s.Table)
-	switch {
+	switch *s = s.WithoutCandidate(); {
 	case fallsBack(*s) || retired.Uncertain:
 	case a.logFaults[s.ID] <= logUnverified && !slices.Contains(a.gapped, s.ID):
 		retired.Keepers, s.Keeper, s.OldKeeper = s.Keepers(), nil, nil

@@ -275,6 +275,10 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 func encodePart(shipments []*parsed, bounds keyspace.Bounds) (p part, rest []*parsed) {
 	var share eval.Effects
 	var narrowed []byte
+	size := 0
+	for i := 0; i < len(shipments) && size < maxApply; i++ {
+		size += len(shipments[i].effects) + usualHeader
+	}
 	for ; len(shipments) > 0; shipments = shipments[1:] {
 		s := shipments[0]
 		within := keyspace.Bounds{Table: bounds.Table, First: max(bounds.First, s.bounds.First), Last: min(bounds.Last, s.bounds.Last)}
@@ -289,6 +293,9 @@ func encodePart(shipments []*parsed, bounds keyspace.Bounds) (p part, rest []*pa
 			}
 			narrowed = eval.AppendEffects(narrowed[:0], &share)
 			effects = narrowed
+		}
+		if p.shipments == nil {
+			p.shipments = make([]byte, 0, size)
 		}
 		longer := eval.AppendEncodedShipment(p.shipments, s.number, s.at, effects)
 		if len(p.shipments) > 0 && len(longer) > maxApply {

@@ -22,11 +22,12 @@ type burden struct {
 	began   moment // Of the segment that is being stored and applied, if there is one.
 	rate    int    // The bytes of entries a second at which the last segment was; see note.
 
-	round time.Duration // What a small write took just before that segment's parts, or zero.
+	round time.Duration // What that segment's head took, if it was stored by itself, or zero.
 
-	// saturated says that every segment for divideAfter has left entries behind, for want of room.
+	// saturated says that every segment for divideAfter has left entries behind for want of room, and has not gained on the home.
 	saturated bool
 	fullSince moment
+	cutAt     time.Duration
 
 	carefulUntil, yieldUntil time.Duration
 }
@@ -35,7 +36,7 @@ type burden struct {
 func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	crowded, slow := b.crowded, took > slowSegment
 	b.crowded, b.began = false, moment{}
-	// A segment of any size waits for three rounds: its receipts, its head and its shipments. If those counted, slow rounds
+	// A segment of any size waits for three rounds: its parts, its head and its shipments. If those counted, slow rounds
 	// would keep the segments small, and small segments would keep the rate low.
 	fixed := min(3*b.round, took/2)
 	b.rate, b.round = int(float64(entryBytes(shipments))/max(took-fixed, time.Millisecond).Seconds()), 0
@@ -47,8 +48,10 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	}
 }
 
-// noteCut is told whether a segment had to leave entries behind that it could otherwise have taken.
-func (b *burden) noteCut(full bool, now time.Duration) {
+// noteCut is told whether a segment had to leave entries behind that it could otherwise have taken, and how far it
+// moves the watermark.
+func (b *burden) noteCut(full bool, advance, now time.Duration) {
+	full, b.cutAt = full && advance < now-b.cutAt, now
 	if !full || !b.fullSince.known {
 		b.fullSince = moment{at: now, known: full}
 	}

@@ -178,7 +178,7 @@ func (d *ReceiverSet) dismiss(t *actor.Task, req request) (none struct{}, err er
 	if err != nil {
 		return none, err
 	}
-	if err := deleteSlots(t, own.record, req.Stream); err != nil {
+	if err := deleteSlots(t, &own, req.Stream); err != nil {
 		return none, err
 	}
 	if err := own.record.Beside(t, deleteTableRows(req.Stream, own.record.Value)...); err != nil {

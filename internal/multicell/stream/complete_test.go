@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -99,4 +100,8 @@ func TestNoWatermarkPassesAWriteWheneverItsReceiverIsReplaced(t *testing.T) {
 			}
 		}
 	}
+}
+
+func (r *receiver) cut(next *head, now time.Duration) []shipment {
+	return r.takeCut(next, r.planCut(stagedSegment{}), now)
 }

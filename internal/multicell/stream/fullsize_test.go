@@ -144,7 +144,8 @@ func (m *model) newNode(cell string, leads bool) *modelNode {
 	n.set = NewReceiverSet(n.scheduler.Go(func(t *actor.Task) { t.Sleep(actor.Forever) }), Config{
 		Cell: cell, Interval: 50 * time.Millisecond, Memory: 512 << 20, Rand: m.dice, Logger: slog.New(slog.DiscardHandler),
 		Origin: fleet.Reading{Clock: 1},
-		Nodes:  func() int { return 1500 }, Leads: func(keyspace.Position) bool { return leads },
+		Nodes:  func() int { return 1500 },
+		Leads:  func(table keyspace.TableID, _ keyspace.Position) bool { return leads || table != fleet.StreamTable },
 	})
 	n.methods = n.set.Methods()
 	return n

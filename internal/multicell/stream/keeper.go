@@ -292,8 +292,13 @@ func (k *keeper) verify(next *logHead) (found bool) {
 	return found
 }
 
+// isFull spares a log with less than an even share of the node's room, so that one span's trouble stops no other's keeper.
 func (k *keeper) isFull(t *actor.Task) bool {
-	return k.record.Value.size() >= uint64(k.set.config.LogSize) || t.Now() < k.post.noSpaceTo
+	room, posts := uint64(k.set.config.LogSize), k.set.keepers.posts
+	if k.record.Value.size()*uint64(len(posts)) >= room && k.set.keepers.size() >= room {
+		return true
+	}
+	return t.Now() < k.post.noSpaceTo
 }
 
 // report describes what is stored of some bounds.

@@ -18,7 +18,7 @@ import (
 const (
 	logFormat = 1
 
-	// defaultLogSize is the size at which a log takes no more entries. One with a working standby stays nearly empty.
+	// defaultLogSize is the room for all the logs that one node leads. One with a working standby stays nearly empty.
 	defaultLogSize = 4 << 30
 
 	// batchSize ends a batch. With the answer that passes it, that makes at most maxBatchRows.
@@ -99,7 +99,7 @@ func (l *logRows) trim(log keyspace.TableID, spare kv.Timestamp) (deletes []kv.O
 	for ; len(l.Milestones) > 0 && l.Milestones[0].Entry <= spare; l.Milestones = l.Milestones[1:] {
 		l.Needed, l.Freed = l.Milestones[0].Next, l.Milestones[0].Stored
 	}
-	for ; l.First < l.Needed && len(deletes) < spareOps; l.First++ {
+	for ; l.First < l.Needed && len(deletes) < kv.MaxOps-2; l.First++ {
 		deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: logRowKey(log, l.First)})
 	}
 	return deletes

@@ -32,6 +32,7 @@ type section struct {
 	bounds keyspace.Bounds // In the home.
 	epoch  fleet.Epoch
 	lines  []*line
+	counts bool // It is no fleet.Keeper.Candidate.
 
 	through  kv.Timestamp // As stored.
 	verified bool
@@ -54,7 +55,7 @@ type line struct {
 	actual     keyspace.Bounds
 	leadership time.Duration
 	uncompared bool
-	last       kv.Timestamp
+	last       kv.Timestamp // Unless it was eval.Kept.Spare.
 
 	told kv.Timestamp // The last eval.Keep.Copied that the range has answered.
 
@@ -115,6 +116,7 @@ func (k *keeper) makeSections(m *fleet.Map) {
 			continue
 		}
 		s := &section{home: span.Home.Cell, bounds: span.Bounds(span.Home), epoch: span.Epoch}
+		s.counts = keeps(span.WithoutCandidate(), k.log)
 		for _, l := range k.lines {
 			if l.part.overlaps(s.bounds) {
 				l.section, s.lines, s.need = s, append(s.lines, l), max(s.need, l.last)
@@ -142,7 +144,7 @@ func (k *keeper) keepPulling(t *actor.Task, l *line) {
 
 // isAwaited reports whether a write may be waiting for the line's next pull.
 func (l *line) isAwaited() bool {
-	return l.section != nil && l.told < l.section.through && l.told < max(1, l.last)
+	return l.section != nil && l.section.counts && l.told < l.section.through && l.told < max(1, l.last)
 }
 
 func (k *keeper) isBusy(t *actor.Task, l *line) bool {
@@ -233,7 +235,10 @@ func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 	keep := eval.Keep{
 		Bounds: keyspace.Bounds{Table: s.bounds.Table, First: l.part.First, Last: l.part.Last}, Epoch: s.epoch, Log: k.log,
 		Has: l.part.LogExtent, Limit: l.limit, Room: max(l.limit, restingLimit), Now: t.Wall(),
-		Covers: s.bounds, Copied: s.through, Fresh: l.fresh, Leadership: l.leadership,
+		Covers: s.bounds, Leadership: l.leadership,
+	}
+	if s.counts {
+		keep.Copied, keep.Fresh = s.through, l.fresh
 	}
 	if l.part.Closed < s.need {
 		keep.AtLeast = s.need
@@ -248,16 +253,20 @@ func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 
 // note takes what an open range has said of itself.
 func (k *keeper) note(t *actor.Task, l *line, keep *eval.Keep, answer *eval.Kept) {
-	if !l.claim.made {
+	if whole := answer.Bounds.Last >= keep.Bounds.Last; whole && (!l.claim.made || answer.Last < l.claim.sent) {
 		l.claim = claim{made: true, sent: answer.Last}
+	}
+	l.nextSize, l.told = answer.NextSize, keep.Copied
+	if l.sampleTime == 0 {
+		l.sampleLast, l.sampleTime = answer.Last, answer.Time
+	}
+	if answer.Spare && l.section != nil && l.section.verified {
+		return
 	}
 	if answer.Last > l.last {
 		k.post.rouse(t)
 	}
-	l.last, l.nextSize, l.told = answer.Last, answer.NextSize, keep.Copied
-	if l.sampleTime == 0 {
-		l.sampleLast, l.sampleTime = answer.Last, answer.Time
-	}
+	l.last = answer.Last
 	if l.section != nil {
 		l.section.need = max(l.section.need, answer.Last)
 	}

@@ -65,8 +65,18 @@ func (ks *keeperSet) review() {
 	}
 }
 
+// size returns the bytes of the logs whose keepers are running.
+func (ks *keeperSet) size() (sum uint64) {
+	for _, p := range ks.posts {
+		if k, running := p.Agent(); running {
+			sum += k.record.Value.size()
+		}
+	}
+	return sum
+}
+
 func (ks *keeperSet) leads(log keyspace.TableID) bool {
-	return ks.set.config.Leads(LogAddress(fleet.Copy{Table: log}).Position)
+	return ks.set.config.Leads(fleet.StreamTable, LogAddress(fleet.Copy{Table: log}).Position)
 }
 
 // post returns a log's post, which it starts if need be, or nil if the log belongs on another node.
@@ -140,7 +150,9 @@ func (k *keeper) serveEnd(t *actor.Task, req logRequest) (EndedLog, error) {
 
 // WakeKeeper tells a keeper that its home has been written to, or is cold and waits for it.
 func WakeKeeper(t *actor.Task, k fleet.Keeper) {
-	actor.Call[struct{}](t, LogAddress(k.Copy), methodLogWake, logRequest{Log: k.Table}, restInterval)
+	if !k.IsLost() {
+		actor.Call[struct{}](t, LogAddress(k.Copy), methodLogWake, logRequest{Log: k.Table}, restInterval)
+	}
 }
 
 func (ks *keeperSet) wake(t *actor.Task, req logRequest) (struct{}, error) {

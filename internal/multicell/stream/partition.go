@@ -2,7 +2,6 @@ package stream
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,10 +18,13 @@ import (
 //  1. The workers say how far they have received, and the receiver takes the least as the watermark.
 //  2. Each worker stores its entries up to the watermark, in rows of its own.
 //  3. The receiver stores the head, which names those partitions. That commits the segment.
-//  4. The workers apply their entries. If any cannot, the receiver's successor reads their rows, and applies them.
+//  4. The workers apply their entries. If one cannot, the receiver or its successor reads its rows, and applies them.
 //
-// Workers are only for a stream that flows. Whenever one finds anything else, or fails, the receiver goes back to pulling
-// the span itself, from the last segment on, just as its successor would. See journal/3452.
+// A worker fails whenever its range changes leader. Nothing is cut until another has taken its partition over, from the last
+// segment on, and the other workers keep what they have received. See journal/6522.
+//
+// Workers are only for a stream that flows. Whenever one finds anything else, or a partition stays stuck, the receiver goes
+// back to pulling the span itself, just as its successor would. See journal/3452.
 
 const (
 	// A span has a partition for each defaultPartitionRanges of its home's ranges, or for each partitionRate bytes of
@@ -36,6 +38,9 @@ const (
 	divideAfter = 3 * time.Second
 	idleAfter   = time.Minute
 
+	// stuckAfter is how long a partition's workers may keep failing.
+	stuckAfter = 2 * actor.Timeout
+
 	// restingPoll is how often the workers of a stream at rest are asked for news.
 	restingPoll = 100 * time.Millisecond
 )
@@ -48,6 +53,14 @@ type partition struct {
 	ranges   int
 	buffered int
 	clock    clockLog
+
+	failed bool
+	stuck  moment // When a worker was first to be replaced, since the partition last came further.
+}
+
+func (r *receiver) newPartition(m *member, slot int, bounds keyspace.Bounds) *partition {
+	stored := storedPartition{Slot: slot, Worker: r.receiverSet.config.Rand.Uint64(), Bounds: bounds, Epoch: m.Epoch}
+	return &partition{storedPartition: stored, ranges: 1, all: feed{closed: m.Through}}
 }
 
 // A storedPartition is what a head says of a partition that holds some of its segment.
@@ -84,6 +97,8 @@ func (r *receiver) reviewPartitions(t *actor.Task) {
 		switch {
 		case present > 0 && (r.mustUnite(m, t.Now()) || t.Now()-m.busyAt > idleAfter):
 			r.unite(t, m)
+		case m.hasFailedWorker():
+			r.replaceWorkers(t, m)
 		case wanted > 0 && wanted >= 2*m.wantedPartitions && mayDivide:
 			r.divideMember(t, m, wanted)
 		}
@@ -110,7 +125,8 @@ func (r *receiver) linkIsSlow(now time.Duration) bool {
 }
 
 func (r *receiver) mustUnite(m *member, now time.Duration) bool {
-	return m.partitionFailed || r.broken || m.Lost || m.Frozen || now < m.unwatchedTo
+	stuck := slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.failed && p.stuck.known && now-p.stuck.at > stuckAfter })
+	return stuck || m.needsReceiver || r.broken || m.Lost || m.Frozen || now < m.unwatchedTo
 }
 
 func (r *receiver) mustUniteAny(now time.Duration) bool {
@@ -137,28 +153,76 @@ func (r *receiver) divideMember(t *actor.Task, m *member, wanted int) {
 	for i, slot := range r.freeSlots(count) {
 		bounds := pieces[i*len(pieces)/count]
 		bounds.Last = pieces[(i+1)*len(pieces)/count-1].Last
-		partitions = append(partitions, &partition{
-			storedPartition: storedPartition{Slot: slot, Worker: r.receiverSet.config.Rand.Uint64(), Bounds: bounds, Epoch: m.Epoch},
-			ranges:          1, all: feed{closed: m.Through},
-		})
+		partitions = append(partitions, r.newPartition(m, slot, bounds))
 	}
-	err := tryEach(t, partitions, func(t *actor.Task, p *partition) error {
-		start := r.assignment(m, p)
-		start.Received = m.written.Within(t.Now(), flightTime) / count
-		_, err := r.call(t, p, workerRequest{Start: start}, time.Second)
-		return err
-	})
-	// The workers have claimed their rows. A receiver that has been replaced must not have them store anything there.
-	if len(partitions) < count || err != nil || r.record.Confirm(t) != nil {
-		r.stopWorkers(partitions)
+	if len(partitions) < count || !r.startWorkers(t, m, partitions, count) {
 		return
 	}
 	r.log.Info("the receiver divides a span among workers", "span", m.Span, "workers", count)
 	r.stopMember(m)
 	m.partitions, m.wantedPartitions, m.admitted = partitions, wanted, t.Now()
-	m.task = t.Go(func(t *actor.Task) {
-		actor.Each(t, partitions, func(t *actor.Task, p *partition) { r.keepPolling(t, m, p) })
+	m.task = t.Go(func(t *actor.Task) { t.Sleep(actor.Forever) })
+	r.startPolling(m, partitions)
+}
+
+// startWorkers starts all of some workers, or none. They are among so many that share the member.
+func (r *receiver) startWorkers(t *actor.Task, m *member, partitions []*partition, among int) bool {
+	err := tryEach(t, partitions, func(t *actor.Task, p *partition) error {
+		start := r.assignment(m, p)
+		start.Received = m.written.Within(t.Now(), flightTime) / among
+		_, err := r.call(t, p, workerRequest{Start: start}, time.Second)
+		return err
 	})
+	// The workers have claimed their rows. A receiver that has been replaced must not have them store anything there.
+	if err != nil || r.record.Confirm(t) != nil {
+		r.stopWorkers(partitions)
+		return false
+	}
+	return true
+}
+
+func (r *receiver) startPolling(m *member, partitions []*partition) {
+	for _, p := range partitions {
+		m.task.Go(func(t *actor.Task) { r.keepPolling(t, m, p) })
+	}
+}
+
+func (r *receiver) failWorker(p *partition, cause error) {
+	if p.failed {
+		return
+	}
+	r.log.Info("a worker of the stream has failed", "bounds", p.Bounds, "error", cause)
+	p.failed = true
+	r.stopWorkers([]*partition{p})
+}
+
+func (m *member) hasFailedWorker() bool {
+	return slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.failed })
+}
+
+func (r *receiver) hasFailedWorker() bool {
+	return slices.ContainsFunc(r.members, (*member).hasFailedWorker)
+}
+
+// replaceWorkers tries once to start a worker for each partition whose own has failed. Each gets a new slot, because the head
+// may name the old one.
+func (r *receiver) replaceWorkers(t *actor.Task, m *member) {
+	failed := slices.DeleteFunc(slices.Clone(m.partitions), func(p *partition) bool { return !p.failed })
+	for _, p := range failed {
+		p.stuck = cmp.Or(p.stuck, moment{at: t.Now(), known: true})
+	}
+	slots := r.freeSlots(len(failed))
+	actor.Each(t, failed[:len(slots)], func(t *actor.Task, old *partition) {
+		p := r.newPartition(m, slots[slices.Index(failed, old)], old.Bounds)
+		p.ranges, p.stuck, p.all.fresh, p.all.served = old.ranges, old.stuck, old.all.fresh, old.all.served
+		if started := []*partition{p}; r.startWorkers(t, m, started, len(m.partitions)) {
+			m.partitions[slices.Index(m.partitions, old)] = p
+			r.startPolling(m, started)
+		}
+	})
+	if m.hasFailedWorker() {
+		t.Sleep(retryAfter)
+	}
 }
 
 // hasOwnRanges reports whether no range of a member's copy reaches beyond it. One may for long after the span has split,
@@ -220,12 +284,12 @@ func tryEach[T any](t *actor.Task, items []T, f func(*actor.Task, T) error) (fir
 }
 
 func (r *receiver) keepPolling(t *actor.Task, m *member, p *partition) {
-	for {
+	for !p.failed {
 		busy, fresh := r.busy(t.Now()), p.clock.translate(r.fresh)
 		terms := &workerTerms{Busy: busy, AtLeast: max(r.need, r.highest), Fresh: fresh.encode()}
 		news, err := r.call(t, p, workerRequest{Terms: terms}, actor.Timeout)
-		if err != nil {
-			m.partitionFailed = true
+		if err != nil || p.failed {
+			r.failWorker(p, err)
 			return
 		}
 		r.hearWorker(t, m, p, &news)
@@ -242,7 +306,7 @@ func (r *receiver) hearWorker(t *actor.Task, m *member, p *partition, news *work
 	if news.Broken {
 		r.lose(m)
 	}
-	m.partitionFailed = m.partitionFailed || news.Unfit
+	m.needsReceiver = m.needsReceiver || news.Unfit
 	p.clock.hear(news.Now, t.Now())
 	if news.Written > 0 {
 		m.written.Add(t.Now(), news.Written)
@@ -262,87 +326,4 @@ func (r *receiver) hearWorker(t *actor.Task, m *member, p *partition, news *work
 		p.all.fresh = moment{at: *news.Fresh, known: true}
 		r.refresh()
 	}
-}
-
-// preparePartitions has the workers store their part of the segment that has just been cut.
-func (r *receiver) preparePartitions(t *actor.Task, next *head) error {
-	next.Partitions = nil
-	lastNumber, complete, slots := next.Number, next.Complete, 0
-	for _, m := range r.members {
-		slots += len(m.partitions) + r.partitionsFor(m, t.Now())
-		next.PartitionSlots = max(next.PartitionSlots, slots)
-		err := tryEach(t, m.partitions, func(t *actor.Task, p *partition) error {
-			news, err := r.call(t, p, workerRequest{Prepare: &preparation{Segment: next.Segment, Through: m.Through, Number: lastNumber}}, workerTimeout)
-			if err != nil {
-				return err
-			}
-			r.hearWorker(t, m, p, &news)
-			if news.Number > lastNumber { // The partitions share no range, so they can give out the same numbers.
-				next.Number, next.Partitions = max(next.Number, news.Number), append(next.Partitions, p.storedPartition)
-			}
-			complete = min(complete, news.Complete)
-			m.addBoundaryEntries(news.BoundaryEntries...)
-			return cmp.Or(r.landmarks.byRange.addEncoded(news.Landmarks), r.firstWrites.addEncoded(news.FirstWrites, news.ForgottenWrite))
-		})
-		if err != nil {
-			return fmt.Errorf("a worker did not store its part of a segment: %w", err)
-		}
-	}
-	next.Complete = max(r.applied.Complete, complete)
-	return nil
-}
-
-// applyPartitions returns once the workers have applied the stored segment.
-func (r *receiver) applyPartitions(t *actor.Task, stored *head) error {
-	for _, m := range r.members {
-		err := tryEach(t, m.partitions, func(t *actor.Task, p *partition) error {
-			commit := &commitment{Serial: stored.Serial, Watermark: stored.Watermark, Complete: stored.Complete, SealedIn: m.SealedIn}
-			news, err := r.call(t, p, workerRequest{Commit: commit}, workerTimeout)
-			if err != nil {
-				return err
-			}
-			r.hearWorker(t, m, p, &news)
-			return r.receipts.addEncoded(news.Receipts)
-		})
-		if err != nil {
-			return fmt.Errorf("a worker did not apply its part of a segment: %w", err)
-		}
-	}
-	return nil
-}
-
-// recoverPartitions applies what a predecessor's workers had stored of the last segment.
-func (r *receiver) recoverPartitions(t *actor.Task) error {
-	inMemory := max(1, r.receiverSet.memoryPart()/(2*greatestSegmentLimit))
-	for some := range slices.Chunk(r.record.Value.Partitions, min(inMemory, r.pace.burden.partsAtOnce())) {
-		if err := tryEach(t, some, r.recoverPartition); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *receiver) recoverPartition(t *actor.Task, p storedPartition) error {
-	rows, err := r.receiverSet.claim(t, partitionTag(r.id, p.Slot))
-	if err != nil {
-		return err
-	}
-	stored, wanted := rows.record.Value.Segment, r.record.Value.Segment
-	if stored < wanted || stored > wanted+1 || rows.record.Value.Worker != p.Worker {
-		// Its rows or the head have gone back, and nothing tells whether the copy has that segment.
-		r.noteLoss(loss{Bounds: p.Bounds, Epoch: p.Epoch, Kind: copyHasGap})
-		return nil
-	}
-	// If the segment has been written over, even in part, only these receipts show whether a range has lost it.
-	if err := r.receipts.addEncoded(rows.record.Value.Receipts); err != nil {
-		return err
-	}
-	if stored == wanted {
-		shipments, err := rows.load(t, r.pace.burden.partsAtOnce())
-		if err != nil {
-			return err
-		}
-		r.apply(t, shipments)
-	}
-	return nil
 }

@@ -30,10 +30,18 @@ type worker struct {
 	unfit       bool
 	skipped     bool // It has left out shipments, because its node's map no longer has the copy.
 
-	prepared        []shipment
-	preparedAt      time.Duration
+	prepared        preparedSegment
 	toldFirstWrites []byte
 	lastReceipts    []byte // Those that the last commitment changed.
+}
+
+// A preparedSegment is a worker's part of the next segment, which may never be committed. So its entries stay in their feeds
+// until then. Only the member's Through moves on, because another worker may tell a range of the home that it has come so far.
+type preparedSegment struct {
+	number    uint64
+	shipments []shipment
+	progress  progress // The member's, once it is committed.
+	at        time.Duration
 }
 
 const (
@@ -86,6 +94,7 @@ type preparation struct {
 }
 
 type commitment struct {
+	Segment   uint64         `json:"segment"`
 	Serial    uint64         `json:"serial"`
 	Watermark kv.Timestamp   `json:"watermark"`
 	Complete  kv.Timestamp   `json:"complete"`
@@ -225,10 +234,12 @@ func (w *worker) linkIsNarrow(now time.Duration) bool {
 
 func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error {
 	m := w.member
-	w.prepared, w.preparedAt = m.take(p.Through), t.Now()
-	m.noteBoundaryEntries()
-	news.Number, news.Complete = number(w.prepared, p.Number), complete(w.members, p.Through)
-	news.BoundaryEntries = slices.Clone(m.BoundaryEntries)
+	shipments, rest := m.preview(p.Through)
+	rest.noteBoundaryEntries()
+	w.prepared = preparedSegment{number: p.Segment, shipments: shipments, progress: rest.progress, at: t.Now()}
+	m.Through = max(m.Through, p.Through)
+	news.Number, news.Complete = number(shipments, p.Number), complete([]*member{rest}, p.Through)
+	news.BoundaryEntries = rest.BoundaryEntries
 	news.Landmarks = w.landmarks.byRange.takeChanges()
 	news.FirstWrites, news.ForgottenWrite = receipts(w.firstWrites.latest).encode(), w.firstWrites.forgotten
 	if slices.Equal(news.FirstWrites, w.toldFirstWrites) {
@@ -236,28 +247,30 @@ func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error 
 	} else {
 		w.toldFirstWrites = news.FirstWrites
 	}
-	if len(w.prepared) == 0 {
+	if len(shipments) == 0 {
 		return nil
 	}
-	segment := encodeSegment(w.prepared)
-	if last := w.record.Value; w.storesInSteps(segment) {
-		last.Receipts = w.lastReceipts
-		if err := w.storeHeadAgain(t, last); err != nil {
-			return err
-		}
-	}
-	return w.rows.store(t, &head{Worker: w.id, Segment: p.Segment, Number: news.Number, Receipts: w.lastReceipts}, segment, w.pace.burden.partsAtOnce())
+	next := &head{Worker: w.id, Segment: p.Segment, Number: news.Number, Receipts: w.lastReceipts}
+	return w.storeRows(t, next, shipments, stagedSegment{})
 }
 
 func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
+	done := w.prepared
+	if done.number != c.Segment {
+		return adminapi.Errorf(adminapi.Refused, "not_prepared", "the worker has not stored segment %d", c.Segment)
+	}
+	w.prepared = preparedSegment{}
+	w.member.take(done.progress.Through)
 	w.record.Value.Serial, w.record.Value.Complete = c.Serial, c.Complete
-	if w.apply(t, w.prepared); w.skipped {
+	if w.apply(t, done.shipments); w.skipped {
 		// The coordinator's map may be older, and it would then state a lag for the copy as if it had the segment.
 		return adminapi.Errorf(adminapi.Refused, "copy_given_up", "the fleet's map no longer has the partition's copy")
 	}
-	w.noteSegment(w.prepared, w.preparedAt, t.Now())
-	w.prepared, w.member.SealedIn = nil, c.SealedIn
-	w.settle(head{Watermark: c.Watermark, Members: []progress{w.member.progress}}, t.Now())
+	w.noteSegment(done.shipments, done.at, t.Now())
+	w.member.BoundaryEntries, w.member.SealedIn = done.progress.BoundaryEntries, c.SealedIn
+	applied := w.member.progress
+	applied.Through = done.progress.Through
+	w.settle(head{Watermark: c.Watermark, Members: []progress{applied}}, t.Now())
 	w.lastReceipts = w.receipts.takeChanges()
 	news.Receipts = w.lastReceipts
 	return nil

@@ -22,5 +22,6 @@ func TestPinnedFormats(t *testing.T) {
 	golden.Sample(f, "receipts", golden.Full[receipts](), (*receipts).encode, decodeReceipts)
 	golden.Sample(f, "watched range", golden.Full[watchedRange](), func(w *watchedRange) []byte { return w.append(nil) },
 		golden.Reading(func(r *codec.Reader) watchedRange { return *readWatchedRange(r, 1) }))
-	f.Linef("key of a part: %s", rows{tag: partitionTag(1, 2)}.partKey(3))
+	f.Linef("key of a part: %s", (&rows{tag: partitionTag(1, 2)}).partKey(false, 3))
+	f.Linef("in the second set: %s", (&rows{tag: partitionTag(1, 2)}).partKey(true, 3))
 }

@@ -37,13 +37,17 @@ type Config struct {
 	// AskForMap has the node ask its span manager for the map now. It must not wait.
 	AskForMap func()
 
-	// Leads reports whether this node leads a position of fleet.StreamTable.
-	Leads func(keyspace.Position) bool
+	// Leads reports whether this node leads a position.
+	Leads func(keyspace.TableID, keyspace.Position) bool
 }
 
 // Thresholds take the place of defaultWatchFrom, defaultPartitionRanges and defaultLogSize, so that a small simulation can
-// have watches, partitions and full keepers.
-type Thresholds struct{ WatchFrom, PartitionRanges, LogSize int }
+// have watches and partitions, and a node's logs can go by its disk.
+type Thresholds struct {
+	WatchFrom, PartitionRanges, LogSize int
+
+	StageFrom int // The bytes beyond which a segment is staged. Zero for one part's.
+}
 
 // A ReceiverSet runs the receivers and the keepers that belong on one node.
 type ReceiverSet struct {
@@ -76,6 +80,7 @@ const callKeeps = 10 * time.Second
 func NewReceiverSet(t *actor.Task, config Config) *ReceiverSet {
 	config.Memory = cmp.Or(config.Memory, defaultMemory)
 	config.WatchFrom = cmp.Or(config.WatchFrom, defaultWatchFrom)
+	config.StageFrom = cmp.Or(config.StageFrom, partSize)
 	config.PartitionRanges = cmp.Or(config.PartitionRanges, defaultPartitionRanges)
 	config.LogSize = cmp.Or(config.LogSize, defaultLogSize)
 	m := cmp.Or(config.SavedMap, new(fleet.Map))
@@ -109,6 +114,11 @@ func (d *ReceiverSet) Review() {
 	for _, id := range incoming {
 		d.post(id)
 	}
+	for _, w := range d.workers {
+		if !d.config.Leads(w.member.Bounds.Table, w.member.Bounds.First) {
+			w.task.Stop() // No call reaches it, and its pulls would disturb those of its successor.
+		}
+	}
 	d.keepers.review()
 }
 
@@ -134,7 +144,7 @@ func (d *ReceiverSet) nodes(now time.Duration) int {
 }
 
 func (d *ReceiverSet) leads(id fleet.StreamID) bool {
-	return d.config.Leads(Address(d.config.Cell, id).Position)
+	return d.config.Leads(fleet.StreamTable, Address(d.config.Cell, id).Position)
 }
 
 // post returns a stream's post, which it starts if need be, or nil if the stream

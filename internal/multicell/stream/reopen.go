@@ -51,7 +51,7 @@ func (d *ReceiverSet) reopen(t *actor.Task, req request) (struct{}, error) {
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
 		if m := r.memberAt(req.Epoch, req.Copy, req.Position); m != nil {
 			m.unwatch()
-			m.partitionFailed = len(m.partitions) > 0
+			m.needsReceiver = len(m.partitions) > 0
 			for _, f := range m.feeds {
 				if f.comparing < maxComparing {
 					r.startComparison(m.task, m, f)

@@ -49,7 +49,7 @@ func (r *receiver) closed() (closed kv.Timestamp, ok bool) {
 		if !m.active() {
 			continue
 		}
-		if m.ranges() == 0 {
+		if m.ranges() == 0 || m.hasFailedWorker() {
 			return 0, false
 		}
 		for f := range m.sources {
@@ -59,23 +59,41 @@ func (r *receiver) closed() (closed kv.Timestamp, ok bool) {
 	return closed, ok && !r.broken
 }
 
-// cut takes the next segment's shipments, in order, and moves the members on.
-func (r *receiver) cut(next *head, now time.Duration) (shipments []shipment) {
-	through, ok := r.closed()
+// A cut says how far the next segment goes. The zero value takes nothing.
+type cut struct {
+	members []*member // Those that are active.
+	through kv.Timestamp
+	full    bool // It leaves entries behind for want of room.
+}
+
+// planCut goes no further than a segment that has been staged, so that its rows can be used.
+func (r *receiver) planCut(staged stagedSegment) cut {
+	received, ok := r.closed()
 	if !ok {
+		return cut{}
+	}
+	c := cut{members: slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return !m.active() })}
+	c.through = fit(c.members, received, max(r.segmentLimit(), staged.limit))
+	c.full = c.through < received
+	if staged.parts > 0 {
+		c.through = min(c.through, staged.through)
+	}
+	return c
+}
+
+// takeCut takes the next segment's shipments, in order, and moves the members on.
+func (r *receiver) takeCut(next *head, c cut, now time.Duration) (shipments []shipment) {
+	if len(c.members) == 0 {
 		return nil
 	}
-	active := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return !m.active() })
-	received := through
-	through = fit(active, through, r.segmentLimit())
-	r.pace.burden.noteCut(through < received, now)
-	for _, m := range active {
-		shipments = append(shipments, m.take(through)...)
+	r.pace.burden.noteCut(c.full, c.through.Sub(next.Watermark), now)
+	for _, m := range c.members {
+		shipments = append(shipments, m.take(c.through)...)
 		shipments = append(shipments, m.advanceBackfill(now)...)
 		m.noteBoundaryEntries()
 	}
 	next.Number = number(shipments, next.Number)
-	next.Watermark, next.Complete = max(next.Watermark, through), max(next.Complete, complete(active, through))
+	next.Watermark, next.Complete = max(next.Watermark, c.through), max(next.Complete, complete(c.members, c.through))
 	return shipments
 }
 
@@ -180,28 +198,50 @@ func (m *member) take(through kv.Timestamp) (taken []shipment) {
 	return taken
 }
 
-// storeSegment makes a segment and its head durable.
-func (r *receiver) storeSegment(t *actor.Task, next *head, segment []byte) error {
-	if err := r.storeTables(t, next, len(segment)+len(next.Partitions) > 0); err != nil {
-		return err
+// preview returns what take would, and changes nothing. Rest has only the progress and the entries that would be left.
+func (m *member) preview(through kv.Timestamp) (taken []shipment, rest *member) {
+	rest = &member{progress: m.progress}
+	rest.Through = through
+	for _, f := range m.feeds {
+		count := sort.Search(len(f.waiting), func(i int) bool { return f.waiting[i].at > through })
+		if taken = append(taken, f.waiting[:count]...); count < len(f.waiting) {
+			rest.feeds = append(rest.feeds, &feed{waiting: f.waiting[count:]})
+		}
 	}
-	return r.rows.store(t, next, segment, r.pace.burden.partsAtOnce())
+	return taken, rest
 }
 
-// storeReceipts stores the last head again, with the receipts of its own segment. That segment's rows may then change.
+// storeSegment makes a segment and its head durable.
+func (r *receiver) storeSegment(t *actor.Task, next *head, shipments []shipment, staged stagedSegment) error {
+	if err := r.storeTables(t, next, len(shipments)+len(next.Partitions) > 0); err != nil {
+		return err
+	}
+	return r.storeRows(t, next, shipments, staged)
+}
+
+// storeRows stores a small segment together with its head, and a large one before it.
+func (r *receiver) storeRows(t *actor.Task, next *head, shipments []shipment, staged stagedSegment) (err error) {
+	if !staged.is(shipments) {
+		segment := encodeSegment(shipments)
+		if len(segment) <= partSize {
+			return r.rows.replace(t, next, segment)
+		}
+		if staged.parts, err = r.rows.stage(t, next.Segment, segment, r.pace.burden.partsAtOnce()); err != nil {
+			return err
+		}
+	}
+	began := t.Now()
+	err = r.rows.commit(t, next, staged.parts)
+	r.pace.burden.round = t.Now() - began
+	return err
+}
+
+// storeReceipts stores the last head again, with the receipts of its own segment. Its spilled entries may then change.
 func (r *receiver) storeReceipts(t *actor.Task) error {
 	again := r.applied
 	if err := r.storeTables(t, &again, false); err != nil {
 		return err
 	}
 	r.applied = again
-	return r.storeHeadAgain(t, again)
-}
-
-// storeHeadAgain also measures what a round takes when it carries no entries.
-func (r *receiver) storeHeadAgain(t *actor.Task, again head) error {
-	began := t.Now()
-	err := r.record.Save(t, again)
-	r.pace.burden.round = t.Now() - began
-	return err
+	return r.record.Save(t, again)
 }

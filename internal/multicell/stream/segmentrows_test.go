@@ -11,7 +11,8 @@ import (
 )
 
 // The receiver or its worker fails after the first row of a large segment, and the copy loses just the segment before.
-func TestAGapIsFoundThoughItsSegmentIsHalfWrittenOver(t *testing.T) {
+// That must be applied again, or else the gap be found.
+func TestNoGapIsHiddenByASegmentThatIsHalfStored(t *testing.T) {
 	undivided := func(t *testing.T) *model {
 		m := newModel(8)
 		t.Cleanup(m.close)
@@ -23,19 +24,16 @@ func TestAGapIsFoundThoughItsSegmentIsHalfWrittenOver(t *testing.T) {
 			m := start(t)
 			m.valueSize = 2 << 10
 			var beforeLast []eval.Applied
-			halfStored := false
+			appliedBeforeLast, halfStored := 0, false
 			m.refuses = func(cmd kv.Command) bool {
-				storesPart := len(cmd.Ops) > 1 && cmd.Ops[1].Kind == kv.Put && bytes.Contains(cmd.Ops[1].Key, []byte("part-"))
-				switch {
-				case !storesPart:
-				case halfStored:
-					m.standby, m.refuses, m.valueSize = beforeLast, nil, 0
+				switch op := cmd.Ops[0]; {
+				case op.Kind == kv.Put && bytes.HasSuffix(op.Key, []byte("head")):
+					beforeLast, appliedBeforeLast, halfStored = slices.Clone(m.standby), m.applied, false
+				case stagesPart(cmd) && halfStored:
+					m.standby, m.applied, m.refuses, m.valueSize = beforeLast, appliedBeforeLast, nil, 0
 					return true
-				case cmd.Ops[0].Kind == kv.Put:
-					beforeLast = slices.Clone(m.standby)
-				default:
-					last := m.rows.Exec(kv.Command{Table: cmd.Table, Ops: []kv.Op{{Kind: kv.Get, Key: cmd.Ops[1].Key}}}, 0)
-					halfStored = beforeLast != nil && last.Items[0].Found
+				case stagesPart(cmd):
+					halfStored = beforeLast != nil && m.applied > appliedBeforeLast
 				}
 				return false
 			}
@@ -45,7 +43,7 @@ func TestAGapIsFoundThoughItsSegmentIsHalfWrittenOver(t *testing.T) {
 				}
 			}
 			m.run(3*time.Second, 0)
-			if r, _ := m.receiver.set.posts[1].Agent(); !r.damaged(r.members[0].progress) {
+			if r, _ := m.receiver.set.posts[1].Agent(); !r.damaged(r.members[0].progress) && m.applied != m.written {
 				t.Error("the copy lacks a segment, and is not called damaged")
 			}
 		})

@@ -72,7 +72,7 @@ func TestASegmentOfAnySizeCanBeStoredReadBackAndReplaced(t *testing.T) {
 		own, err := receiverSet.claim(task, tag(1))
 		r := &receiver{receiverSet: receiverSet, id: 1, rows: own}
 		if err == nil {
-			err = r.storeSegment(task, &head{Segment: 1}, encodeSegment(shipments))
+			err = r.storeSegment(task, &head{Segment: 1}, shipments, stagedSegment{})
 		}
 		if err != nil {
 			t.Errorf("storing the segment: %v", err)
@@ -83,7 +83,7 @@ func TestASegmentOfAnySizeCanBeStoredReadBackAndReplaced(t *testing.T) {
 			t.Errorf("%d of %d shipments were read back: %v", len(loaded), len(shipments), err)
 		}
 		r.applied = own.record.Value
-		if err := r.storeSegment(task, &head{Segment: 2}, nil); err != nil || len(world) != 1 {
+		if err := r.storeSegment(task, &head{Segment: 2}, nil, stagedSegment{}); err != nil || len(world) != 1 {
 			t.Errorf("the next segment left %d rows: %v", len(world), err)
 		}
 	})

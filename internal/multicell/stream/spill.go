@@ -153,20 +153,14 @@ func (r *receiver) dropUnusedSlots(t *actor.Task, next *head, shipments []shipme
 		return nil
 	}
 	next.Slots = 0
-	return deleteSlots(t, r.record, r.id)
+	return deleteSlots(t, &r.rows, r.id)
 }
 
 // deleteSlots deletes the rows of every slot that the stored head counts.
-func deleteSlots(t *actor.Task, record *actor.Record[head], id fleet.StreamID) error {
+func deleteSlots(t *actor.Task, own *rows, id fleet.StreamID) error {
 	var deletes []kv.Op
-	for row := range record.Value.Slots * rowsPerSlot {
+	for row := range own.record.Value.Slots * rowsPerSlot {
 		deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: spillKey(id, row)})
 	}
-	for some := range slices.Chunk(deletes, kv.MaxOps-1) { // The check of the head is one more operation.
-		err := record.Beside(t, some...)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return own.runBeside(t, deletes)
 }

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -97,7 +96,13 @@ func TestASuccessorSoonHasAppliedWhatTheWorkersStored(t *testing.T) {
 	if len(before.applied.Partitions) < 4 {
 		t.Fatalf("the last segment has %d partitions", len(before.applied.Partitions))
 	}
-	m.refuseOnce(func(cmd kv.Command) bool { return bytes.Contains(cmd.Ops[0].Value, []byte(`"commit":`)) })
+	// A worker fails, and then the receiver, as it reads that worker's rows.
+	m.refuses = func(cmd kv.Command) bool {
+		if asksWorker(cmd, "commit") {
+			m.refuseOnce(func(cmd kv.Command) bool { return cmd.Ops[0].Kind == kv.Get })
+		}
+		return asksWorker(cmd, "commit")
+	}
 	var absent time.Duration
 	for _, lag := range m.run(5*time.Second, 0) {
 		if lag == actor.Forever {

@@ -43,7 +43,7 @@ func TestTheLandmarksAndReceiptsOfAnyNumberOfRangesOutlastTheirReceiver(t *testi
 				add(changed)
 				next := own.record.Value
 				next.Segment++
-				must(r.storeSegment(task, &next, nil))
+				must(r.storeSegment(task, &next, nil, stagedSegment{}))
 			}
 			if size := len(own.record.Value.Receipts); ranges > maxInHead && size > 1<<10 {
 				t.Errorf("a head has %d bytes of receipts, though only ten have changed", size)

@@ -31,6 +31,9 @@ type Status struct {
 	Elections   uint64       `json:"elections"`    // Cumulative; leaves out hand-overs.
 	Problems    []Problem    `json:"problems"`
 
+	// StandingWords has one for each cell in which no disk may be restored yet.
+	StandingWords []WordStatus `json:"standing_words,omitempty"`
+
 	// A cell that stands alone has none of these.
 	Directory *DirectoryStatus `json:"directory,omitempty"`
 	Streams   []StreamStatus   `json:"streams,omitempty"`
@@ -253,4 +256,7 @@ type Usage struct {
 	PID        int     `json:"pid"`
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSSBytes   uint64  `json:"rss_bytes"`
+
+	// StolenSeconds is how long the host of the node's virtual machine has withheld an average one of its processors.
+	StolenSeconds float64 `json:"stolen_seconds"`
 }

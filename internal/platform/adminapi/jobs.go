@@ -7,16 +7,19 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // The methods about jobs.
 var (
-	MethodSubmitJob = Declare[SubmitRequest, Acceptance]("submit-job", NeedJobs).Begins("job run")
-	MethodJobStatus = Declare[JobRequest, JobStatus]("job-status", NeedJobs) // A spec may hold secrets.
-	MethodJobs      = Declare[JobsRequest, JobList]("jobs", NeedLook)
-	MethodStopJob   = Declare[JobRequest, None]("stop-job", NeedJobs).Begins("job stop")
-	MethodScaleJob  = Declare[ScaleRequest, None]("scale-job", NeedJobs).Begins("job scale")
-	MethodLookup    = Declare[LookupRequest, Lookup]("lookup", NeedKnown) // The one method that a task's own token may call.
+	MethodSubmitJob   = Declare[SubmitRequest, Acceptance]("submit-job", NeedJobs).Begins("job run")
+	MethodJobStatus   = Declare[JobRequest, JobStatus]("job-status", NeedJobs) // A spec may hold secrets.
+	MethodJobs        = Declare[JobsRequest, JobList]("jobs", NeedLook)
+	MethodStopJob     = Declare[JobRequest, None]("stop-job", NeedJobs).Begins("job stop")
+	MethodScaleJob    = Declare[ScaleRequest, None]("scale-job", NeedJobs).Begins("job scale")
+	MethodPromoteJob  = Declare[JobRequest, None]("promote-job", NeedJobs).Begins("job promote")
+	MethodRollBackJob = Declare[JobRequest, None]("rollback-job", NeedJobs).Begins("job rollback")
+	MethodLookup      = Declare[LookupRequest, Lookup]("lookup", NeedKnown) // The one method that a task's own token may call.
 )
 
 // The codes of refusals about jobs.
@@ -26,6 +29,9 @@ const (
 	CodeNeverFits   = "never_fits"   // No node of the fleet is large enough.
 	CodeNoScheduler = "no_scheduler" // The job's home does not answer. It may pass.
 	CodeUnprotected = "unprotected"  // The job's span waits for a standby. It may pass.
+	CodePoolClosed  = "pool_closed"  // No pool that a preemptible job may use is open to it.
+
+	CodePriorityTooHigh = "priority_too_high" // For the job's team.
 )
 
 // A JobState is that of a job, or of one task.
@@ -41,6 +47,10 @@ const (
 
 	// StateUnknown is for a task whose cell does not answer, and for a job that has such tasks and none known to be running.
 	StateUnknown JobState = "unknown"
+
+	// These are only for a JobRun that never began: because the last had not ended, or because the job's home was down.
+	Skipped JobState = "skipped"
+	Missed  JobState = "missed"
 )
 
 // Ended reports whether nothing more will run.
@@ -72,7 +82,34 @@ const (
 	JobCreated   = "created"
 	JobUpdated   = "updated"
 	JobUnchanged = "unchanged"
+
+	JobRolledBack = "rolled_back" // Only in a JobVersion.
 )
+
+// An UpdatePhase is how far a service's update has got. It is empty if none is under way.
+type UpdatePhase string
+
+// An update without canaries is Rolling from the start.
+const (
+	Canary  UpdatePhase = "canary" // Its canaries have yet to be healthy.
+	Paused  UpdatePhase = "paused" // They are, and it waits to be promoted.
+	Rolling UpdatePhase = "rolling"
+)
+
+// A JobRun is one time of a job's schedule.
+type JobRun struct {
+	Scheduled time.Time `json:"scheduled"`
+	State     JobState  `json:"state"`
+}
+
+// A JobVersion is a template that a job has had.
+type JobVersion struct {
+	Number    int       `json:"number"`
+	Version   string    `json:"version"` // Its digest, as in a TaskStatus.
+	Time      time.Time `json:"time"`
+	Submitter string    `json:"submitter,omitempty"`
+	Change    string    `json:"change"` // Created, updated or rolled back.
+}
 
 // SubmitJob returns once the job is accepted.
 func (c Client) SubmitJob(ctx context.Context, req SubmitRequest) (Acceptance, error) {
@@ -86,11 +123,17 @@ type JobSummary struct {
 	Pool      string     `json:"pool"`
 	Priority  int        `json:"priority"`
 	State     JobState   `json:"state"`
-	Count     int        `json:"count"`
+	Count     int        `json:"count"` // With the extra tasks of an update.
 	Counts    TaskCounts `json:"counts"`
 	Home      string     `json:"home"`
 	Submitted time.Time  `json:"submitted"`
 	Ended     time.Time  `json:"ended,omitzero"`
+
+	Team        string `json:"team,omitempty"`
+	Preemptible bool   `json:"preemptible,omitempty"`
+
+	// A job with a schedule is described by its latest run.
+	NextRun time.Time `json:"next_run,omitzero"`
 
 	// No lease of this job is below FirstEpoch, and every lease of an earlier job
 	// of the same name is.
@@ -106,6 +149,8 @@ type TaskCounts struct {
 	Failed    int `json:"failed"`
 	Stopped   int `json:"stopped"`
 	Unknown   int `json:"unknown"`
+
+	Preemptions int `json:"preemptions,omitempty"` // How often those that are not unknown have given way.
 }
 
 // Add counts some more tasks.
@@ -117,6 +162,7 @@ func (c *TaskCounts) Add(more TaskCounts) {
 	c.Failed += more.Failed
 	c.Stopped += more.Stopped
 	c.Unknown += more.Unknown
+	c.Preemptions += more.Preemptions
 }
 
 // JobStatus describes a job, and a page of its tasks.
@@ -127,7 +173,12 @@ type JobStatus struct {
 	Version  string   `json:"version"`            // The digest of Spec's template.
 	Updating bool     `json:"updating,omitempty"` // A rolling update has not finished.
 
-	RolledBack string `json:"rolled_back,omitempty"` // Why the last update was, if it was.
+	RolledBack   string `json:"rolled_back,omitempty"`    // Why the last update was, if its tasks kept failing.
+	RolledBackBy string `json:"rolled_back_by,omitempty"` // Who asked for that, otherwise.
+
+	Phase    UpdatePhase  `json:"phase,omitempty"`
+	Versions []JobVersion `json:"versions"` // The last few, the oldest first.
+	Runs     []JobRun     `json:"runs"`     // Likewise.
 
 	Submitter string          `json:"submitter,omitempty"` // The name of the token that submitted Spec.
 	Tables    job.TableAccess `json:"tables"`              // What the tasks that run Spec may read and write.
@@ -146,6 +197,19 @@ type JobStatus struct {
 
 	Tasks []TaskStatus `json:"tasks"`
 	Next  int          `json:"next,omitempty"` // The From of the next page, if there is one.
+}
+
+// CheckTeam refuses a caller whose token is for other teams' jobs.
+func (s *JobStatus) CheckTeam(callers job.Scope) error {
+	return Forbid(job.Scope{Teams: callers.Teams}.Check(&s.Spec))
+}
+
+// Forbid turns what is wrong with a caller's rights, if anything, into a refusal.
+func Forbid(why error) error {
+	if why == nil {
+		return nil
+	}
+	return Errorf(Refused, wire.RejectForbidden, "%v", why)
 }
 
 // RestrictTo removes the parts of the spec that may hold secrets, and the reasons that quote them, unless a caller with
@@ -192,9 +256,12 @@ type TaskStatus struct {
 	ExitCode *int   `json:"exit_code,omitempty"`
 	Version  string `json:"version,omitempty"`
 
+	Preemptions int `json:"preemptions,omitempty"` // Runs that gave way to more urgent work.
+
 	PID        int               `json:"pid,omitempty"`
 	Healthy    bool              `json:"healthy,omitempty"`
 	HealthyFor Millis            `json:"healthy_for_ms,omitempty"`
+	Load       job.CPU           `json:"load,omitempty"`  // The CPU that it has used lately, if its service scales by that.
 	Addrs      map[string]string `json:"addrs,omitempty"` // By the name of the port.
 
 	// FailedStarts counts the runs of Version in a row that failed before they had settled. LastFailure says why one did.

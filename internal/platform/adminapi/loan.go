@@ -3,6 +3,8 @@ package adminapi
 import (
 	"context"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 // The methods about loans.
@@ -15,12 +17,13 @@ var (
 
 // LoanRequest asks that nodes of one pool work for another for a time.
 type LoanRequest struct {
-	Name  string `json:"name"`
-	From  string `json:"from"`
-	To    string `json:"to"`
-	Nodes int    `json:"nodes"`
-	For   Millis `json:"for_ms"`
-	Grace Millis `json:"grace_ms" request:"required"` // From notice to SIGKILL, for the tasks of either pool.
+	Name  string  `json:"name"`
+	From  string  `json:"from"`
+	To    string  `json:"to"`
+	Nodes int     `json:"nodes"`
+	CPU   job.CPU `json:"cpu,omitempty"` // In place of Nodes.
+	For   Millis  `json:"for_ms"`
+	Grace Millis  `json:"grace_ms" request:"required"` // From notice to SIGKILL, for the tasks of either pool.
 
 	// ID, if set, makes the request safe to repeat even after its loan has ended.
 	ID string `json:"id,omitempty"`
@@ -48,9 +51,13 @@ type Loan struct {
 	Began time.Time `json:"began"`
 	Ends  time.Time `json:"ends"`
 
-	Nodes    int    `json:"nodes"` // As asked for.
+	Nodes    int    `json:"nodes"` // As asked for, or as CPU takes.
 	Lent     int    `json:"lent"`  // Those that work for To now.
 	WaitsFor string `json:"waits_for,omitempty"`
+
+	// These are set for a loan of cores.
+	CPU     job.CPU `json:"cpu,omitempty"`
+	LentCPU job.CPU `json:"lent_cpu,omitempty"`
 
 	Members []LoanMember `json:"members,omitempty"` // A list of loans leaves them out.
 }
@@ -63,9 +70,10 @@ type LoanMember struct {
 	State  LoanState `json:"state"`
 	Pool   string    `json:"pool"` // It changes once the last task of the other pool has gone.
 
-	Leaving int  `json:"leaving,omitempty"` // The tasks that it waits for.
-	Tasks   int  `json:"tasks,omitempty"`   // Those of its new pool.
-	Silent  bool `json:"silent,omitempty"`  // It does not report, or cannot run tasks.
+	CPU     job.CPU `json:"cpu,omitempty"`     // What it offers to tasks.
+	Leaving int     `json:"leaving,omitempty"` // The tasks that it waits for.
+	Tasks   int     `json:"tasks,omitempty"`   // Those of its new pool.
+	Silent  bool    `json:"silent,omitempty"`  // It does not report, or cannot run tasks.
 }
 
 // LoanName names a loan: the latest, if the name has been used again.

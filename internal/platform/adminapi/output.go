@@ -24,6 +24,9 @@ type OutputRequest struct {
 	// Within leaves out the runs that had table rights beyond these. It is the caller's own rights by default, and can
 	// only narrow them. The console sets it, because it asks as a node on behalf of a user.
 	Within *job.TableAccess `json:"within,omitempty"`
+
+	// Teams leaves out the runs of other teams. A token that is limited to some teams always gets those.
+	Teams []string `json:"teams,omitempty"`
 }
 
 // A Cursor says how far each run has been read.

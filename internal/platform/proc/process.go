@@ -51,6 +51,8 @@ type stat struct {
 type Usage struct {
 	CPU      time.Duration
 	Resident int // Bytes.
+
+	ChildrenCPU time.Duration // Of those that it has waited for.
 }
 
 func (s stat) exited() bool { return (s.state == "Z" || s.state == "X") && s.threads == "1" }
@@ -71,7 +73,7 @@ func readStat(dir string) (s stat, ok bool) {
 	number := func(i int) int { n, _ := strconv.Atoi(fields[i]); return n }
 	return stat{
 		state: fields[0], parent: number(1), group: number(2), flags: number(6), threads: fields[17], started: bootID() + "+" + fields[19],
-		usage: Usage{time.Duration(number(11)+number(12)) * clockTick, number(21) * os.Getpagesize()},
+		usage: Usage{time.Duration(number(11)+number(12)) * clockTick, number(21) * os.Getpagesize(), time.Duration(number(13)+number(14)) * clockTick},
 	}, true
 }
 

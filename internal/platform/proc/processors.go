@@ -20,6 +20,13 @@ type ProcessorTimes struct {
 // Busy is the time that was not idle.
 func (t ProcessorTimes) Busy() time.Duration { return t.Normal + t.Nice + t.Stolen }
 
+// OwnTime returns the processor time that this process has used.
+func OwnTime() time.Duration {
+	var used unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // It fails only for bad arguments.
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
 // OwnProcessors returns the times of the processors that this process may use, since the machine started. They are zero
 // where the kernel does not say.
 func OwnProcessors() ProcessorTimes {

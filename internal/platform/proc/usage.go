@@ -39,6 +39,14 @@ func (p Process) UndividedMemory() int {
 	return p.Usage().Resident
 }
 
+// BytesWritten returns how much the process, and the children that it has waited for, have given the disks to write.
+func (p Process) BytesWritten() (bytes int64) {
+	text, _ := os.ReadFile(p.Path("io"))
+	_, count, _ := strings.Cut(string(text), "\nwrite_bytes:")
+	fmt.Sscan(count, &bytes)
+	return bytes
+}
+
 // sumSizes adds up some lines of a file in /proc, and reports whether it has the first.
 func (p Process) sumSizes(file string, fields ...string) (bytes int, found bool) {
 	text, _ := os.ReadFile(p.Path(file))

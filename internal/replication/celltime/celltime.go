@@ -251,6 +251,17 @@ func (c *Clock) votes(now Reading) []interval {
 	return votes
 }
 
+// CountWithin returns how many wall clocks certainly show a time from first to just before end, and how many the node and
+// its peers have in all. Unlike the cell time, that leaves out no clock for being silent.
+func (c *Clock) CountWithin(first, end kv.Timestamp, now Reading) (within, all int) {
+	for _, vote := range c.votes(now) {
+		if first <= vote.earliest.Add(now.Mono) && vote.latest.Add(now.Mono) < end {
+			within++
+		}
+	}
+	return within, len(c.peers) + 1
+}
+
 // support counts the votes that agree with an origin.
 func (c *Clock) support(votes []interval, origin kv.Timestamp) (count int) {
 	for _, vote := range votes {

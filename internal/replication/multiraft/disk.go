@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/sickness"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
@@ -19,6 +21,7 @@ type disk struct {
 	store *store.Store
 
 	stopwatch func() time.Duration
+	stages    *stats.Stages
 	detector  *sickness.Detector // It is told how long each sync of the log takes.
 
 	syncing   time.Duration // Since when, or replica.Never.
@@ -30,7 +33,8 @@ type disk struct {
 
 	applying time.Duration
 	spilling time.Duration
-	queue    []pendingUpdate
+	underWay pendingUpdate // What is being applied.
+	queue    updateQueue
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
 	mustTrim bool     // Some erased replica's log is in the way.
@@ -42,18 +46,9 @@ type disk struct {
 	erased map[cell.RangeID]bool
 }
 
-type pendingUpdate struct {
-	update *store.Update // Nil for a mere place in the queue.
-	pause  bool          // The store must stay as it is until then has run.
-	then   func()
-
-	// queuedAt is when the iteration of the event loop that queued it ended. It is zero until then.
-	queuedAt time.Duration
-}
-
 func newDisk(config Config, detector *sickness.Detector) disk {
 	return disk{
-		shell: config.Shell, log: config.Log, store: config.Store, stopwatch: config.Stopwatch, detector: detector,
+		shell: config.Shell, log: config.Log, store: config.Store, stopwatch: config.Stopwatch, stages: config.Stages, detector: detector,
 		syncing: replica.Never, applying: replica.Never, spilling: replica.Never,
 		applied: map[cell.RangeID]uint64{}, erased: map[cell.RangeID]bool{},
 	}
@@ -82,6 +77,11 @@ func (d *disk) erase(r cell.Range, tombstone *cell.Range) {
 
 // afterApplied calls then once every update queued so far is in the store.
 func (d *disk) afterApplied(then func()) { d.queue = append(d.queue, pendingUpdate{then: then}) }
+
+// afterAppliedWithin is afterApplied for a caller that needs only the keys within some bounds.
+func (d *disk) afterAppliedWithin(bounds keyspace.Bounds, then func()) {
+	d.queue = append(d.queue, pendingUpdate{within: &bounds, then: then})
+}
 
 // behindSince returns when the oldest update that waits for the store was queued, if the write buffers are too full to
 // take it. Otherwise it returns replica.Never.
@@ -143,6 +143,7 @@ func (d *disk) sync(now time.Duration) {
 	d.shell.Background(perform, func() {
 		d.detector.NoteSync(took, write.Size())
 		d.noteSyncTime(took)
+		d.stages[stats.Sync].Note(took)
 		d.log.Synced(write)
 		waiting := d.afterThis
 		d.syncing, d.afterThis = replica.Never, nil
@@ -166,12 +167,16 @@ func (d *disk) noteSyncTime(took time.Duration) {
 	}
 }
 
-// applyQuickly applies, here and now, the updates at the head of the queue that only fill memory. It stops
+// applyQuickly applies, here and now, the updates that only fill memory and need wait for no other. It stops
 // once their entries have come to limit bytes.
 func (d *disk) applyQuickly(limit int) (any bool) {
-	for limit > 0 && d.ready() {
-		p := d.queue[0]
-		d.queue[0], d.queue, any = pendingUpdate{}, d.queue[1:], true
+	for limit > 0 {
+		i, ok := d.nextQuick()
+		if !ok {
+			break
+		}
+		p := d.queue.take(i)
+		any = true
 		if p.update != nil {
 			if err := d.store.Apply([]store.Update{*p.update}); err != nil {
 				d.shell.Halt(err)
@@ -186,16 +191,20 @@ func (d *disk) applyQuickly(limit int) (any bool) {
 }
 
 func (d *disk) ready() bool {
-	return d.applying == replica.Never && len(d.queue) > 0 && d.queue[0].quick() && d.store.Fullness() < store.Brimful
+	_, ok := d.nextQuick()
+	return ok
 }
 
-func (p pendingUpdate) quick() bool { return p.update == nil || p.update.Quick() && !p.pause }
+func (d *disk) nextQuick() (place int, ok bool) {
+	place, ok = d.queue.nextQuick(d.underWay)
+	return place, ok && d.store.Fullness() < store.Brimful
+}
 
 func (d *disk) applySlowly(now time.Duration) {
-	p := d.queue[0]
-	d.applying, d.queue[0], d.queue = now, pendingUpdate{}, d.queue[1:]
+	p := d.queue.take(0)
+	d.applying, d.underWay = now, p
 	d.shell.Background(func() error { return d.write(p) }, func() {
-		d.applying = replica.Never
+		d.applying, d.underWay = replica.Never, pendingUpdate{}
 		d.finish(p)
 	})
 }
@@ -211,7 +220,10 @@ func (d *disk) finish(p pendingUpdate) {
 
 func (d *disk) spill(now time.Duration) {
 	d.spilling = now
-	d.shell.Background(d.store.Spill, func() { d.spilling = replica.Never })
+	d.shell.Background(d.store.Spill, func() {
+		d.spilling = replica.Never
+		d.stages[stats.Spill].Note(d.stopwatch() - now)
+	})
 }
 
 // write flushes a change of the metadata range's members while its founder is the only voter, or the only old one. A founder

@@ -62,10 +62,15 @@ func (h *Host) hasLostDisk() bool {
 	return !h.roster.whole || h.config.Log.Damaged() || h.refilling
 }
 
-// noteCaughtUp is a chore. Once every replica has caught up, the disk has all its promises again.
-func (h *Host) noteCaughtUp() {
+// hasCaughtUp reports whether every replica has. The disk then has all its promises, whatever it had lost.
+func (h *Host) hasCaughtUp() bool {
 	isBehind := func(s *seat) bool { return !s.Sound() }
-	if !h.hasLostDisk() || h.replaying || !h.roster.complete() || slices.ContainsFunc(h.roster.seats, isBehind) {
+	return !h.replaying && h.roster.complete() && !slices.ContainsFunc(h.roster.seats, isBehind)
+}
+
+// noteCaughtUp is a chore.
+func (h *Host) noteCaughtUp() {
+	if !h.hasLostDisk() || !h.hasCaughtUp() {
 		return
 	}
 	h.refilling = false

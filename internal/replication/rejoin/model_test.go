@@ -40,6 +40,19 @@ const (
 	anyWitnessWillDo // The witnesses that are silent are struck off.
 	witnessesForget  // They do not say who has asked before.
 
+	sharedMemory  // One node keeps its seal in shared memory, up to date, so that it covers a crash. See journal/6340.
+	imagesAtRest  // Its whole machine, with that memory, may be saved between two processes and put back.
+	imagesRunning // It may be saved while a process runs. When it is put back, that process dies before anybody hears it.
+	imagesResume  // That process may also go on.
+
+	standingWord       // An operator promises to restore no disk for a while. See WordHolder.
+	savesWordEarly     // A node saves the word although it has yet to catch up.
+	damageKeepsWord    // A node that finds its disk damaged leaves the word there.
+	restoresOnWithdraw // The operator restores disks once the word is withdrawn.
+	ownClockWillDo     // A node goes by its own clock.
+	clocksGoBack       // Any number of the cell's clocks may be wrong, and not only one.
+	asksOtherCells     // The cell is in a fleet, where some other cell that answers has the right time.
+
 	fiveVoters        // The range begins with five, and not three.
 	rejoinsWithoutOne // A replica goes on once all other voters but one have answered.
 	commitsWithoutOne // An entry needs all voters but one.
@@ -79,6 +92,19 @@ func TestModel(t *testing.T) {
 		{"but not if a running node has one", forRange | seals | sealsEarly, everyGeneration, false},
 		{"nor if any of its witnesses will do", forRange | seals | anyWitnessWillDo, everyGeneration, false},
 		{"nor if they forget who has asked", forRange | seals | witnessesForget, everyGeneration, false},
+		{"a seal in shared memory covers a crash", forRange | sharedMemory, presentVoters, true},
+		{"even if an idle machine is put back with it", forRange | sharedMemory | imagesAtRest, presentVoters, true},
+		{"but not if a running one is", forRange | sharedMemory | imagesRunning, everyGeneration, false},
+		{"which does no harm without shared memory", forRange | seals | imagesRunning, presentVoters, true},
+		{"unless the old process goes on", forRange | imagesRunning | imagesResume, everyGeneration, false},
+		{"a range is safe with a standing word", forRange | standingWord, presentVoters, true},
+		{"as is the metadata range", forGroup | standingWord, everyGeneration, true},
+		{"but not if a node saves the word early", forRange | standingWord | savesWordEarly, everyGeneration, false},
+		{"nor if a damaged disk keeps the word", forRange | standingWord | damageKeepsWord, everyGeneration, false},
+		{"nor if a withdrawn word permits a restore", forRange | standingWord | restoresOnWithdraw, everyGeneration, false},
+		{"nor if one clock can prolong the word", forRange | standingWord | ownClockWillDo, everyGeneration, false},
+		{"nor if most clocks go back into the word", forRange | standingWord | clocksGoBack, everyGeneration, false},
+		{"unless another cell knows that the word has ended", forRange | standingWord | clocksGoBack | asksOtherCells, presentVoters, true},
 		{"four voters of five cannot do without the fifth", forGroup | fiveVoters | rejoinsWithoutOne, everyGeneration, false},
 		{"unless every entry needs four", forGroup | fiveVoters | rejoinsWithoutOne | commitsWithoutOne, everyGeneration, true},
 	} {
@@ -89,7 +115,7 @@ func TestModel(t *testing.T) {
 			t.Parallel()
 			m := &model{rule: c.rule, assumption: c.assumption, verdicts: map[hearing]int8{}}
 			fmt.Sscanf(*modelSize, "%d,%d,%d", &m.nodes, &m.entries, &m.faults)
-			if m.does(seals) {
+			if m.does(seals | sharedMemory | imagesRunning | standingWord) {
 				m.nodes-- // So a move is searched only with -model, because it takes many minutes.
 			}
 			states, way := m.search()
@@ -138,7 +164,9 @@ const (
 	confirmed           // The controller has confirmed the map to this process.
 	whole
 	bad
-	sealed // The process began with the disk that the seal describes.
+	sealed  // The process began with the disk that the seal describes.
+	hasWord // The disk has the standing word.
+	vouched // The process has acted on it.
 )
 
 func (n node) is(f nodeFlags) bool { return n.flags&f != 0 }
@@ -214,6 +242,8 @@ type state struct {
 	known  int8 // The controller's map.
 	faults int8
 	seal   seal
+	image  image
+	word   wordPhase
 }
 
 // A seal is the only one that any node makes. It has no witnesses until then.
@@ -223,12 +253,13 @@ type seal struct {
 	asked     set // The witnesses that have answered the node's present process.
 	spoiled   set // Those that have answered another since the seal was made, or have restarted.
 	at        int8
+	live      bool // It is in shared memory, and its process still writes to it.
 }
 
 // restarted follows the start of a new process on a node.
 func (s *seal) restarted(n int) {
 	if s.spoiled |= s.witnesses & (1 << n); n == int(s.node) {
-		s.spoiled, s.asked = s.spoiled|s.asked, 0
+		s.spoiled, s.asked, s.live = s.spoiled|s.asked, 0, false
 	}
 }
 
@@ -269,7 +300,7 @@ func (m *model) settle(s *state) bool {
 			v.holds, v.at, v.floor, v.flags = tombstone, v.known, 0, v.flags&^(mute|unchecked)
 		}
 		if !v.is(mute) {
-			v.flags &^= sealed
+			v.flags &^= sealed | vouched
 		}
 		if v.floor <= v.at {
 			v.floor = 0
@@ -282,7 +313,9 @@ func (m *model) settle(s *state) bool {
 			v.flags &^= bad // It has caught up.
 		}
 	}
-	s.seal.asked &^= s.seal.spoiled
+	if s.seal.asked &^= s.seal.spoiled; s.seal.live {
+		s.seal.at = s.nodes[s.seal.node].at
+	}
 	bad, first := m.those(func(n int) bool { return s.nodes[n].is(bad) }), int8(0)
 	if m.assumption == presentVoters {
 		first = s.last
@@ -300,6 +333,7 @@ func (m *model) successors(s state, yield attempt) {
 		}
 	}
 	m.commit(s, try)
+	m.advanceWord(s, try)
 	for n := range m.nodes {
 		if !has(s.used(), n) {
 			continue // Nobody asks a node that has never been a member.
@@ -309,6 +343,10 @@ func (m *model) successors(s state, yield attempt) {
 		m.copy(s, n, try)
 		m.restart(s, n, try)
 		m.stop(s, n, try)
+		m.crash(s, n, try)
+		m.saveImage(s, n, try)
+		m.restoreImage(s, n, try)
+		m.useWord(s, n, try)
 	}
 	for next := s; next.known < s.last; {
 		if next.known++; s.generation(next.known) == next.known {
@@ -392,7 +430,7 @@ func (m *model) inquire(s state, n int, try attempt) {
 			h.seal = seal{witnesses: s.seal.witnesses, spoiled: s.seal.spoiled}
 		}
 		for w, v := range s.nodes {
-			if v.flags &^= bad; has(heard|1<<n, w) {
+			if v.flags &^= bad | hasWord; has(heard|1<<n, w) {
 				h.nodes[w] = v
 			}
 		}
@@ -436,7 +474,7 @@ func (m *model) judge(h hearing) int8 {
 	if h.seal.witnesses != 0 {
 		q.Unseal(m.sealOf(h, own), own)
 	}
-	if m.does(rejoinsWithoutOne) && bits.OnesCount8(h.history[0].all()&^h.heard) <= 2 {
+	if h.nodes[asker].is(vouched) || m.does(rejoinsWithoutOne) && bits.OnesCount8(h.history[0].all()&^h.heard) <= 2 {
 		q.SetIntact()
 	}
 	for range 4 { // Enough rounds for unsound witnesses, and for a fence.
@@ -535,6 +573,9 @@ func (m *model) restart(s state, n int, try attempt) {
 		try(next, "n%d is wiped, and gets a map in which the range has yet to start%.0d", n, 0)
 		return
 	}
+	if s.word == wordStands || s.word == wordWithdrawn && !m.does(restoresOnWithdraw) {
+		return
+	}
 	*v = node{flags: whole | bad}
 	try(next, "n%d gets an old disk with no replica%.0d", n, 0)
 	for at := range s.last + 1 {
@@ -544,6 +585,9 @@ func (m *model) restart(s state, n int, try attempt) {
 				v.flags |= sealed
 			}
 			try(next, "n%d gets an old disk that ends at entry %d", n, int(at))
+			if v.flags |= hasWord; s.word != noWord {
+				try(next, "n%d gets an old disk that ends at entry %d, and has the word", n, int(at))
+			}
 		}
 	}
 }

@@ -144,6 +144,7 @@ func (t *leaderState) work() {
 	t.queue.Full = t.queue.Len() > 0 && t.full()
 	t.queue.Shed()
 	t.serve()
+	t.planSweep()
 	if !t.asleep {
 		r.wakeBy(t.nextTick)
 	}
@@ -167,7 +168,7 @@ func (t *leaderState) tick() {
 	t.releaseHeld()
 	t.watchDisk()
 	t.watchCommits()
-	t.sweep = t.eval != nil && t.eval.SweepDue() && !t.exhausted() && !r.lacksMappedGeneration()
+	t.sweep = t.eval != nil && t.eval.SweepDue() && t.maySweep()
 	t.move()
 	t.committed = r.raft.BasicStatus().GetCommit()
 }

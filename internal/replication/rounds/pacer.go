@@ -7,7 +7,10 @@
 // more, and a tick would only slow them. The rate cannot tell the two kinds of load apart, so the Pacer tests a tick now
 // and then: it counts the requests that arrive in the last quarter. If there are too few, requests go at once again.
 //
-// The package reads no clock and does no I/O. See journal/3300-paced-rounds.md.
+// Time that nobody else wants is not worth saving. So ticks shorten while the machine is nearly idle, and a light load
+// then waits for none.
+//
+// The package reads no clock and does no I/O. See journal/3300-paced-rounds.md and journal/6511-pacing-by-need.md.
 package rounds
 
 import (
@@ -28,8 +31,18 @@ const (
 	latencyBudget = 12 * time.Millisecond
 	requestDelay  = 10 * time.Microsecond
 
-	// Below minRate requests a second, a tick would gather too few to be worth their delay.
-	minRate = 1000
+	// Below MinRate requests a second, a tick would gather too few to be worth their delay.
+	MinRate = 1000
+
+	// Ticks shorten until the machine is lightShare busy. Above lightRate requests a second that share rises with the
+	// rate, up to heavyShare, because less of the time then goes on the rounds themselves.
+	lightRate  = 10_000
+	lightShare = 0.1
+	heavyShare = 0.25
+
+	// They shorten no further than spareTick. The last quarter of a shorter one often falls between two of a client's
+	// frames, and fails its test. Below lightRate, requests go at once instead.
+	spareTick = 4 * time.Millisecond
 
 	rateMemory = 4 * MaxTick
 
@@ -56,6 +69,8 @@ type Pacer struct {
 
 	load Load
 
+	needed time.Duration // The tick that would keep the machine at its share.
+
 	rate   float64 // Requests a second, as of tookAt.
 	tookAt time.Duration
 	tick   time.Duration // Zero while requests go at once.
@@ -78,7 +93,15 @@ const (
 )
 
 // NewPacer returns the Pacer of an idle node.
-func NewPacer(load Load) *Pacer { return &Pacer{load: load} }
+func NewPacer(load Load) *Pacer { return &Pacer{load: load, needed: MaxTick} }
+
+// NoteBusy says what share of its processors' time the machine has used since the last call, for anybody. Call it a few
+// times a second, while the node has MinRate requests or more. The cost of rounds is in inverse proportion to the tick, so
+// this converges.
+func (p *Pacer) NoteBusy(busy float64) {
+	share := min(lightShare*max(p.rate/lightRate, 1), heavyShare)
+	p.needed = min(max(time.Duration(float64(p.needed)*busy/share), tickStep/2), MaxTick)
+}
 
 // Next returns when Due must next be called. If that is past, it must be called as soon as a request arrives.
 func (p *Pacer) Next() time.Duration {
@@ -106,10 +129,14 @@ func (p *Pacer) Took(now time.Duration, cellTime kv.Timestamp, taken int) {
 	p.tookAt, p.due, p.tick, p.test = now, now, 0, notTesting
 
 	crowded := taken > 0 && p.load.Crowded() // The node or its followers need the time, whoever the callers are.
-	if !crowded && (p.Off || taken < 2 || p.rate < minRate || now < p.retestAt) {
+	needless := p.rate < MinRate || p.rate < lightRate && p.needed < tickStep
+	if !crowded && (p.Off || taken < 2 || needless || now < p.retestAt) {
 		return
 	}
 	p.tick = p.longestTick()
+	if !crowded {
+		p.tick = min(p.tick, max(p.needed.Truncate(tickStep), spareTick))
+	}
 	p.due = now + p.tick
 	if crowded || p.trust > 0 { // A first test needs a whole tick.
 		p.due -= time.Duration(uint64(cellTime)%uint64(p.tick.Microseconds())) * time.Microsecond

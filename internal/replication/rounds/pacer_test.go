@@ -148,3 +148,45 @@ func TestAPacerThatIsOffKeepsNoRequestWaitingUntilTheNodeIsCrowded(t *testing.T)
 		t.Errorf("crowded: %+v", r)
 	}
 }
+
+// runOnMachine tells the pacer how busy some nodes like its own keep a machine, at costs that were measured.
+func (m *model) runOnMachine(leaders, cores float64, d time.Duration) (last result) {
+	const reading, roundCost, requestCost = 250 * time.Millisecond, 2 * time.Millisecond, 12 * time.Microsecond
+	for range d / reading {
+		last = m.run(reading)
+		used := min(time.Duration(last.rounds)*roundCost, reading) + time.Duration(last.served)*requestCost
+		m.pacer.NoteBusy(min(leaders*used.Seconds()/reading.Seconds()/cores, 1))
+	}
+	return last
+}
+
+func TestTicksAreOnlyAsLongAsTheMachineNeeds(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name                 string
+		rate, leaders, cores float64
+		tick                 time.Duration
+	}{
+		{"a light load", 6000, 1, 12, 0},
+		{"a heavy load on a few nodes", 40_000, 3, 12, spareTick},
+		{"a heavy load on a large machine", 40_000, 3, 64, spareTick},
+		{"a light load on many nodes", 6000, 10, 20, MaxTick},
+		{"a heavy load on many nodes", 30_000, 10, 20, 8 * ms},
+	} {
+		m := newModel(c.rate, 0)
+		m.runOnMachine(c.leaders, c.cores, 2*time.Second)
+		if r := m.runOnMachine(c.leaders, c.cores, time.Second); r.longestWait > c.tick || r.longestWait < c.tick-ms {
+			t.Errorf("%s: got %+v, and want a tick of %v", c.name, r, c.tick)
+		}
+	}
+}
+
+func TestTicksReturnAsSoonAsTheMachineIsBusy(t *testing.T) {
+	m := newModel(6000, 0)
+	m.runOnMachine(1, 32, 5*time.Second)
+	m.pacer.NoteBusy(1)
+	m.run(100 * time.Millisecond) // A tick begins only once two requests have come together.
+	if r := m.run(time.Second); r.rounds > 110 {
+		t.Errorf("%+v", r)
+	}
+}

@@ -108,7 +108,9 @@ type Jobs struct {
 	Runner job.Runner
 	Cell   scheduler.Cell
 
-	Revocations func(job string) int // See scheduler.Config.
+	Revocations func(job string) int        // See scheduler.Config.
+	Policy      func() job.Policy           // Likewise.
+	IsValid     func(tokenHash string) bool // Likewise.
 
 	// These have an event run on the goroutine of the node's Schedulers or of its Host, in order, and then a Run. They do not wait.
 	PostToSchedulers func(event func(*Schedulers))

@@ -41,7 +41,7 @@ func NewReceivers(config Config, askForMap func()) *Receivers {
 		Nodes:        func() int { _, nodes := config.Node.Roster(); return nodes },
 		SavedMap:     config.SavedMap,
 		AskForMap:    askForMap,
-		Leads:        func(p keyspace.Position) bool { return r.leads(fleet.StreamTable, p) },
+		Leads:        r.leads,
 	})
 	r.methods = r.set.Methods()
 	r.startShardKeeper()

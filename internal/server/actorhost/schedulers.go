@@ -125,7 +125,7 @@ func (s *Schedulers) schedulerConfig(coldStart bool) scheduler.Config {
 	c := s.config
 	config := scheduler.Config{
 		Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Revocations: c.Jobs.Revocations, Rand: c.Rand, Logger: c.Logger,
-		ColdStart: coldStart,
+		Policy: c.Jobs.Policy, IsValid: c.Jobs.IsValid, ColdStart: coldStart,
 	}
 	if !c.Alone {
 		config.Waits = func() []fleet.Wait { return s.waits }

@@ -51,6 +51,7 @@ func (c *fleetView) status() adminapi.Status {
 	}
 	if !c.cells[fleet.DirectoryCell].silent {
 		status.Problems = append(status.Problems, c.directoryProblems()...)
+		status.StandingWords = append(status.StandingWords, c.cells[fleet.DirectoryCell].StandingWords...)
 		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
 	}
 	status.Verdict = c.verdict(status, slices.Concat(c.unleasedHomes(), c.closedHomes(), c.waitingHomes()))
@@ -113,6 +114,7 @@ func (c *fleetView) addCell(status *adminapi.Status, member fleet.Cell) {
 		return
 	}
 	status.Nodes = append(status.Nodes, answer.nodes(summary.SilentState())...)
+	status.StandingWords = append(status.StandingWords, answer.StandingWords...)
 	status.RepairBytes += answer.RepairBytes
 	status.Elections += answer.Elections
 	status.Problems = append(status.Problems, c.completeAdvice(member.Name, c.problemsIn(member.Name))...)

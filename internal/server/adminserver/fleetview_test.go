@@ -41,9 +41,12 @@ func silence(name string) func(*fleetView) {
 }
 
 func TestAHomeThatWentBackNamesTheFailoverThatWorks(t *testing.T) {
-	for unverified, want := range map[bool]string{false: "`cellstone cell failover west-1` to", true: "`cellstone cell failover west-1 --accept-unknown-loss` to"} {
+	const withFlag = "`cellstone cell failover west-1 --accept-unknown-loss` to"
+	for unverified, want := range map[string]string{"nobody": "`cellstone cell failover west-1` to", "standby": withFlag, "keeper": withFlag} {
 		c := healthyFleetView()
-		c.Streams[0].Unverified = unverified
+		if c.Streams[0].Unverified = unverified == "standby"; unverified == "keeper" {
+			c.UnverifiedLogs = []string{"west-1"}
+		}
 		home := c.cells["west-1"]
 		noteWaits(&home.Status, []fleet.Wait{{Code: fleet.CodeWentBack, Message: "run `cellstone cell failover west-1` to go on from the standby's copy"}})
 		c.cells["west-1"] = home

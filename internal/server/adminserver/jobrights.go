@@ -25,3 +25,12 @@ func delegate(submitter access.Grant, asked *job.TableAccess) (job.Delegation, e
 	delegation.Tables = *asked
 	return delegation, nil
 }
+
+// confine keeps a job within its submitter's teams and pools. A token of one team need not name it.
+func confine(spec *job.Spec, scope job.Scope) error {
+	if spec.Team == "" && len(scope.Teams) == 1 {
+		spec.Team = scope.Teams[0]
+	}
+	spec.Delegation.Team, spec.Delegation.OwnPool = spec.Team, spec.Preemptible && len(scope.Pools) == 1
+	return adminapi.Forbid(scope.Check(spec))
+}

@@ -32,15 +32,27 @@ func (d *Server) jobRoutes() []adminapi.Route {
 		{Name: adminapi.MethodSubmitJob.Name, Handler: adminapi.Serve(d.submitJob)},
 		adminapi.MethodJobStatus.Serve(d.jobStatus),
 		adminapi.MethodJobs.Serve(d.jobs),
+		adminapi.MethodPromoteJob.Serve(d.steer(scheduler.MethodPromote)),
+		adminapi.MethodRollBackJob.Serve(d.steer(scheduler.MethodRollBack)),
+		adminapi.MethodQuotas.Serve(d.quotas),
 		adminapi.MethodLookup.Serve(d.Lookup),
 		adminapi.MethodStopJob.Serve(func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
-			stop := scheduler.Stop{JobRequest: req, Caller: access.From(ctx).Tables()}
+			stop := scheduler.Stop{JobRequest: req, Caller: access.From(ctx).Tables(), Scope: access.From(ctx).Scope()}
 			return nil, d.changeJob(ctx, req.Name, scheduler.MethodStop, &stop, &stop.If)
 		}),
 		adminapi.MethodScaleJob.Serve(func(ctx context.Context, req adminapi.ScaleRequest) (adminapi.None, error) {
-			scaling := scheduler.Scaling{ScaleRequest: req, Caller: access.From(ctx).Tables(), Revocations: d.cfg.Revocations(req.Name)}
+			caller := access.From(ctx)
+			scaling := scheduler.Scaling{ScaleRequest: req, Caller: caller.Tables(), Scope: caller.Scope(), Revocations: d.cfg.Revocations(req.Name)}
 			return nil, d.changeJob(ctx, req.Name, scheduler.MethodScale, &scaling, &scaling.If)
 		}),
+	}
+}
+
+func (d *Server) steer(method string) func(context.Context, adminapi.JobRequest) (adminapi.None, error) {
+	return func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
+		caller := access.From(ctx)
+		steering := scheduler.Steering{JobRequest: req, By: caller.Name, Caller: caller.Tables(), Scope: caller.Scope(), Revocations: d.cfg.Revocations(req.Name)}
+		return nil, d.changeJob(ctx, req.Name, method, &steering, &steering.If)
 	}
 }
 
@@ -77,13 +89,16 @@ func (d *Server) submitJob(ctx context.Context, s submission) (_ adminapi.Accept
 	submitter := access.From(ctx)
 	req.Spec.Delegation, err = delegate(submitter, req.Spec.Tables)
 	req.Spec.Delegation.Admin = req.Spec.UsesSecrets() && submitter.May(adminapi.NeedAdmin)
+	if err == nil {
+		err = confine(&req.Spec, submitter.Scope())
+	}
 	if err == nil && req.Spec.Image != "" {
 		req.Spec.Image, err = d.cfg.PinImage(ctx, req.Spec)
 	}
 	if err != nil {
 		return adminapi.Acceptance{}, err
 	}
-	checked := scheduler.Submission{SubmitRequest: req, Caller: submitter.Tables(), Revocations: d.cfg.Revocations(req.Spec.Name)}
+	checked := scheduler.Submission{SubmitRequest: req, Caller: submitter.Tables(), Scope: submitter.Scope(), Revocations: d.cfg.Revocations(req.Spec.Name)}
 	return askHome[adminapi.Acceptance](ctx, d, changeTimeout, req.Spec.Name, scheduler.MethodSubmit, checked)
 }
 
@@ -94,6 +109,9 @@ func (d *Server) jobStatus(ctx context.Context, req adminapi.JobRequest) (admina
 	status, err := askHome[adminapi.JobStatus](ctx, d, homePatience, req.Name, scheduler.MethodStatus, req)
 	if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Kind == adminapi.Unknown {
 		failure.Kind = adminapi.Refused // It was only a question.
+	}
+	if err = cmp.Or(err, status.CheckTeam(access.From(ctx).Scope())); err != nil {
+		return adminapi.JobStatus{}, err
 	}
 	status.RestrictTo(access.From(ctx).Tables())
 	return status, err

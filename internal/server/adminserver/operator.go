@@ -69,6 +69,9 @@ type Config struct {
 	// Revocations returns how often the tokens of a job's tasks have been revoked, as far as the node knows.
 	Revocations func(job string) int
 
+	// JobPolicy returns what admins have decided about jobs, likewise.
+	JobPolicy func() job.Policy
+
 	// Now returns the cell time. Nil for the machine's clock.
 	Now func() time.Time
 
@@ -128,7 +131,7 @@ func (d *Server) Handler() http.Handler {
 		adminapi.Handle(mux, route)
 	}
 	adminapi.Handle(mux, slices.Concat(d.jobRoutes(), d.loanRoutes(), d.backupRoutes(), d.upgradeRoutes())...)
-	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status), adminapi.MethodDropTable.Serve(d.dropTable))
+	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status), adminapi.MethodDropTable.Serve(d.dropTable), adminapi.MethodStandingWord.Serve(d.standingWord))
 	if !d.alone() {
 		adminapi.Handle(mux,
 			adminapi.MethodTables.Serve(d.tables),

@@ -18,9 +18,10 @@ func noteWaits(status *adminapi.Status, waits []fleet.Wait) {
 }
 
 // completeAdvice adds a flag to the failover that a home which has gone back advises, if it would be refused without. The home
-// cannot know that its standby has started cold too, and cannot verify it while it is closed.
+// cannot know that its standby or a keeper has started cold too, and cannot verify it while it is closed.
 func (c *fleetView) completeAdvice(home string, problems []adminapi.Problem) []adminapi.Problem {
-	if !slices.ContainsFunc(c.Streams, func(s adminapi.StreamStatus) bool { return s.Home == home && s.Unverified }) {
+	unverified := func(s adminapi.StreamStatus) bool { return s.Home == home && s.Unverified }
+	if !slices.ContainsFunc(c.Streams, unverified) && !slices.Contains(c.UnverifiedLogs, home) {
 		return problems
 	}
 	command := "`cellstone cell failover " + home

@@ -94,9 +94,10 @@ type session struct {
 	quietSince time.Time     // When bytes first arrived after the session last spoke.
 
 	// Only the node's goroutine touches these.
-	open   []byte // The frame being filled.
-	opened time.Time
-	deaf   bool // As of when it was started.
+	open     []byte // The frame being filled.
+	opened   time.Time
+	lastSize int  // Of the frame before it, which is the best guess at its own.
+	deaf     bool // As of when it was started.
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -210,7 +211,7 @@ func (s *session) check(cmd *kv.Command) error {
 // Answer implements replica.Caller.
 func (s *session) Answer(call uint64, result *kv.Result) {
 	if s.open == nil {
-		s.open, s.deaf = wire.StartFrame(make([]byte, 0, 512), wire.KindResults), s.isDeaf()
+		s.open, s.deaf = wire.StartFrame(make([]byte, 0, 512+s.lastSize), wire.KindResults), s.isDeaf()
 		s.opened = time.Now()
 		s.node.AfterTurn(s.flush)
 	}
@@ -225,7 +226,7 @@ func (s *session) Answer(call uint64, result *kv.Result) {
 func (s *session) flush() {
 	if s.open != nil {
 		s.send(wire.SealFrame(s.open))
-		s.open = nil
+		s.open, s.lastSize = nil, min(len(s.open), fullFrame)
 	}
 }
 

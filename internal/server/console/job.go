@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -44,7 +45,7 @@ type subject struct {
 	job  string
 	task int
 
-	// rights is the viewer's table rights, as text. They decide what a view shows, so only viewers with the same
+	// rights is the viewer's table rights and teams, as text. They decide what a view shows, so only viewers with the same
 	// rights share a feed.
 	rights string
 }
@@ -63,12 +64,12 @@ type watched struct {
 var errTooManyJobs = errors.New("too many jobs are open in this node's console; try again soon, or use another node's")
 
 func (c *console) serveJob(w http.ResponseWriter, r *http.Request) {
-	viewers := access.From(r.Context()).Tables()
-	s := subject{job: r.FormValue("name"), task: everyTask, rights: strings.Join(viewers.Roles(), " ")}
+	viewers, scope := access.From(r.Context()).Tables(), access.From(r.Context()).Scope()
+	s := subject{job: r.FormValue("name"), task: everyTask, rights: strings.Join(slices.Concat(viewers.Roles(), scope.Teams), " ")}
 	if task, err := strconv.Atoi(r.FormValue("task")); err == nil && task >= 0 {
 		s.task = task
 	}
-	fetch := func(ctx context.Context) (jobView, error) { return c.viewJob(ctx, s, viewers) }
+	fetch := func(ctx context.Context) (jobView, error) { return c.viewJob(ctx, s, viewers, scope) }
 	c.jobViews.find(time.Now(), s, newFeed(c.ctx, quickly, fetch)).ServeHTTP(w, r)
 }
 
@@ -87,9 +88,9 @@ func (v *jobViews) find(now time.Time, s subject, spare *feed[jobView]) http.Han
 	return v.open[s]
 }
 
-func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAccess) (jobView, error) {
+func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAccess, scope job.Scope) (jobView, error) {
 	status, err := c.node.JobPage(ctx, adminapi.JobRequest{Name: s.job})
-	if err != nil {
+	if err = cmp.Or(err, status.CheckTeam(scope)); err != nil {
 		return jobView{}, err
 	}
 	fleet, err := c.fleet.value(ctx)
@@ -103,7 +104,7 @@ func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAcces
 	view.Tasks = slices.SortedStableFunc(slices.Values(status.Tasks), func(a, b adminapi.TaskStatus) int { return interest(b) - interest(a) })
 	view.Tasks = view.Tasks[:min(len(view.Tasks), maxTasks)]
 
-	req := adminapi.OutputRequest{Job: s.job, FirstEpoch: status.FirstEpoch, Tail: maxLines, Within: &viewers}
+	req := adminapi.OutputRequest{Job: s.job, FirstEpoch: status.FirstEpoch, Tail: maxLines, Within: &viewers, Teams: scope.Teams}
 	if s.task != everyTask {
 		req.Task = &s.task
 	}

@@ -4,8 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/cellstone/cellstone/internal/control/capacity"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/proc"
@@ -47,8 +45,6 @@ func (r reading) busySince(last reading) float64 {
 	return float64(max(r.loop-last.loop, r.process-last.process, r.cores-last.cores)) / float64(r.at-last.at)
 }
 
-func processTime() time.Duration {
-	var used unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // It fails only for bad arguments.
-	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(workThreads())
-}
+func processTime() time.Duration { return proc.OwnTime() / time.Duration(workThreads()) }
+
+func stolenTime() time.Duration { return proc.OwnProcessors().Stolen }

@@ -59,12 +59,13 @@ type Config struct {
 	BacklogSize  bytesize.Size
 
 	NodeBacklogSize bytesize.Size // Zero for a quarter of the disk.
+	KeeperLogSize   bytesize.Size // Zero for a sixteenth.
 
 	NoDiskReserve bool // Nothing is preallocated, so on a full disk every write waits.
 	ExitHelper    bool // Start the process of package exithelper. It is for a node that is alone in its process.
 
 	// NoPacedRounds starts a round of replication as soon as a request arrives, unless the node is overloaded. Callers that do not
-	// wait for their answers then save up to 10 ms, and on three busy nodes p99 is about halved. It is off because the node then
+	// wait for their answers then save up to 10 ms, or 4 on a machine that is nearly idle. It is off because the node then
 	// fills its cores at any load: see journal/3300-paced-rounds.md. Turn it on where latency matters and cores are spare.
 	NoPacedRounds bool
 
@@ -135,6 +136,10 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.NodeBacklogSize, "node-backlog-size",
 		"how much all the node's ranges together keep for their standbys; beyond it, the standbys that are furthest "+
 			"behind are backfilled again (default: a quarter of the disk)")
+	if NamesKeepers {
+		flags.Var(&c.KeeperLogSize, "keeper-log-size",
+			"how much the keepers' logs that the node leads hold together; beyond it, the largest confirm no more writes (default: a sixteenth of the disk)")
+	}
 	c.Access.AddFlags(flags)
 	c.Policy.AddFlags(flags)
 	c.Tasks.AddFlags(flags)
@@ -168,6 +173,8 @@ func (c Config) validate() error {
 		return errors.New("--backfill-rate is at least 64KiB")
 	case c.BacklogSize < 1<<20: // Twice eval.BatchSize, so that no one entry that counts toward it can fill it.
 		return errors.New("--backlog-size is at least 1MiB")
+	case c.KeeperLogSize != 0 && c.KeeperLogSize < 1<<20:
+		return errors.New("--keeper-log-size is at least 1MiB")
 	case min(c.LogSize, c.memTableSize()) < 1<<20 || c.LogSize > 64<<30 || c.memTableSize() > 1<<30:
 		return errors.New("--log-size is from 1MiB to 64GiB, and --memtable-size from 1MiB to 1GiB")
 	}

@@ -44,6 +44,7 @@ type cpuProbe struct {
 	operations atomic.Int64            // The event loop counts its requests and disk writes here.
 	samples    chan sickness.CPUSample // The event loop empties this in each iteration, and is not woken for it.
 	busy       atomic.Bool
+	machine    machineProbe
 
 	// The rest belongs to the probe's goroutine.
 	reviewedAt time.Time
@@ -55,7 +56,7 @@ type cpuProbe struct {
 }
 
 func newCPUProbe() *cpuProbe {
-	return &cpuProbe{samples: make(chan sickness.CPUSample, 64), process: proc.Of(os.Getpid())}
+	return &cpuProbe{samples: make(chan sickness.CPUSample, 64), machine: newMachineProbe(), process: proc.Of(os.Getpid())}
 }
 
 // run takes samples until ctx ends.
@@ -89,8 +90,10 @@ func (p *cpuProbe) run(ctx context.Context) {
 // nextSleep is random, so that the probe cannot fall into step with a periodic stall and miss it every time.
 func (p *cpuProbe) nextSleep(now time.Time) time.Duration {
 	if now.Sub(p.reviewedAt) >= idleProbeInterval {
+		operations := p.operations.Swap(0)
+		p.machine.review(float64(operations) / now.Sub(p.reviewedAt).Seconds())
 		p.reviewedAt = now
-		p.busy.Store(p.operations.Swap(0) >= busyOperations)
+		p.busy.Store(operations >= busyOperations)
 	}
 	interval := idleProbeInterval
 	if p.busy.Load() && now.Before(p.alertUntil) {

@@ -60,3 +60,19 @@ func (l *loop) handOn(ctx context.Context, requests []replica.Request, room hand
 	}
 	l.enqueue(ctx, batch)
 }
+
+// deleteRequests is slices.DeleteFunc, but copies no request unless it deletes one. A request has some 400 bytes.
+func deleteRequests(requests []replica.Request, del func(*replica.Request) bool) []replica.Request {
+	kept := 0
+	for i := range requests {
+		if del(&requests[i]) {
+			continue
+		}
+		if kept != i {
+			requests[kept] = requests[i]
+		}
+		kept++
+	}
+	clear(requests[kept:])
+	return requests[:kept]
+}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/rounds"
 )
@@ -21,6 +22,7 @@ const maxDecodeWait = 2 * time.Millisecond
 type intake struct {
 	pacer       *rounds.Pacer
 	surge       surgeWatch
+	tookAt      time.Duration // When the last round began.
 	holding     bool          // Requests are staying in their sockets.
 	decodeUntil time.Duration // Zero unless the loop is waiting for the goroutines that it has released.
 
@@ -61,6 +63,10 @@ func (l *loop) takeRequests(now celltime.Reading, queued int) {
 	in.taken += taken
 	l.cpuProbe.operations.Add(int64(taken - routine))
 	if in.decodeUntil == 0 { // Otherwise the queue was full, and the rest of this tick's requests are still to come.
+		if in.paced.Load() && in.taken > 0 {
+			l.stages[stats.Tick].Note(now.Mono - in.tookAt)
+		}
+		in.tookAt = now.Mono
 		in.pacer.Took(now.Mono, l.cellTime.Now(now), in.taken)
 		if in.surge.note(now.Mono, in.taken) {
 			l.reportSoon()
@@ -80,6 +86,9 @@ func (l *loop) hasReadClients(now time.Duration, queued int) bool {
 	}
 	if now < in.decodeUntil && (l.poller.HasPending() || len(l.requests) > queued) {
 		return false
+	}
+	if in.decodeUntil != 0 {
+		l.stages[stats.Decode].Note(now - (in.decodeUntil - maxDecodeWait))
 	}
 	in.decodeUntil = 0
 	return true

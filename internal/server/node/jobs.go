@@ -26,7 +26,7 @@ func newNudger(dial wire.DialFunc) *http.Client {
 func (d *actorLoop) jobs() *actorhost.Jobs {
 	return &actorhost.Jobs{
 		Node: d.plane.cfg.Name, NodeID: d.plane.self, Token: d.tokens.TaskToken, Revocations: d.tokens.Revocations, Runner: d.plane.runner, Cell: d,
-		PostToSchedulers: d.postToSchedulers, PostToHost: d.enqueue,
+		Policy: d.tokens.JobPolicy, IsValid: d.tokens.IsValid, PostToSchedulers: d.postToSchedulers, PostToHost: d.enqueue,
 	}
 }
 

@@ -45,6 +45,7 @@ type loop struct {
 	running  sync.WaitGroup // The loop and its background work.
 
 	iterations stats.Timer // How long each iteration took.
+	stages     stats.Stages
 
 	keepAlive *keepAlive
 	clients   atomic.Int64 // How many are connected, in any protocol.
@@ -125,6 +126,9 @@ func (l *loop) turn() (wake time.Duration) {
 	l.poller.ReadPeers()
 	for range len(l.cpuProbe.samples) {
 		l.host.NoteCPU(<-l.cpuProbe.samples)
+	}
+	for range len(l.cpuProbe.machine.busy) {
+		l.intake.pacer.NoteBusy(<-l.cpuProbe.machine.busy)
 	}
 	l.takeRequests(began, queued)
 	wake = l.host.End()

@@ -91,6 +91,12 @@ func (c Config) nodeBacklogSize(fs vfs.FS) bytesize.Size {
 	return cmp.Or(c.NodeBacklogSize, bytesize.Size(usage.TotalBytes/4), withoutDiskSize)
 }
 
+// keeperLogSize allows for the replicas of as many logs again from each of two other leaders. Zero is the keepers' own default.
+func (c Config) keeperLogSize(fs vfs.FS) bytesize.Size {
+	usage, _ := fs.GetDiskUsage(c.DataDir) // After an error it is zero.
+	return cmp.Or(c.KeeperLogSize, bytesize.Size(usage.TotalBytes/16))
+}
+
 // staggered gives each node memtables of its own size, within a sixth of the usual. Replicas
 // take the same writes, so they would otherwise all flush, and compact, at the same moment.
 func (c Config) staggered(self cell.NodeID) Config {

@@ -86,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
 		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: listeners.shutOut,
 		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
-		Checkpoints: checkpointsIn(fs, cfg), CheckRemoval: listeners.checkRemoval,
+		Checkpoints: checkpointsIn(fs, cfg), CheckRemoval: listeners.checkRemoval, Stolen: stolenTime,
 	}, plane)
 	if err != nil {
 		return classify(err)

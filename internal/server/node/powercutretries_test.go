@@ -17,19 +17,32 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
-// Each entry has enough records for a retry file. The index of the first four is merged, and a later one clears their slot.
-const clearingEntry, lastRetryEntry = 6, 7
+// retryEntries are a range's. One of the last clears the slot of those before it.
+type retryEntries struct {
+	records        int // In each.
+	lasting        bool
+	clearing, last uint64
+}
 
-func retriesOfEntry(index uint64) (retries []eval.Retry) {
-	for n := range 200 {
+func (e retryEntries) retriesOf(index uint64) (retries []eval.Retry) {
+	for n := range e.records {
 		name := fmt.Append(nil, index, n)
-		retries = append(retries, eval.Retry{Position: keyspace.PositionOf(name), ID: kv.ParseRequestID(string(name)), Record: name})
+		retries = append(retries, eval.Retry{Position: keyspace.PositionOf(name), ID: kv.ParseRequestID(string(name)), Record: name, Lasting: e.lasting})
 	}
 	return retries
 }
 
 func TestAPowerCutLeavesTheRetryRecordsOfWholeEntries(t *testing.T) {
-	c := newPowerCuts(t, checkRetriesAfterCut)
+	retryEntries{records: 200, clearing: 6, last: 7}.cutPower(t)
+}
+
+// Each entry has enough records for a run, and the first eight runs are merged.
+func TestAPowerCutLeavesTheRunsOfOwnIDsOfWholeEntries(t *testing.T) {
+	retryEntries{records: 2100, lasting: true, clearing: 10, last: 11}.cutPower(t)
+}
+
+func (e retryEntries) cutPower(t *testing.T) {
+	c := newPowerCuts(t, e.checkAfterCut)
 	var armed atomic.Bool
 	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if armed.Load() {
@@ -45,10 +58,14 @@ func TestAPowerCutLeavesTheRetryRecordsOfWholeEntries(t *testing.T) {
 	defer rows.Close()
 	state := store.State{Range: cell.NewRange(1, keyspace.Whole(1), []cell.NodeID{1}), Term: 1}
 	err = errors.Join(rows.Apply([]store.Update{{State: state, Reshaped: true}}), rows.Flush())
-	for armed.Store(true); state.Index < lastRetryEntry && err == nil; {
+	for armed.Store(true); state.Index < e.last && err == nil; {
 		state.Index++
-		effects := eval.AppendEffects(nil, &eval.Effects{Retries: retriesOfEntry(state.Index), ClearSlot: state.Index == clearingEntry})
-		err = errors.Join(rows.Apply([]store.Update{{State: state, Effects: [][]byte{effects}}}), rows.Spill(), rows.CollectRetryFiles(t.Context()))
+		clears := state.Index == e.clearing
+		effects := eval.AppendEffects(nil, &eval.Effects{Retries: e.retriesOf(state.Index), ClearSlot: clears, ClearOwnIDSlot: clears && e.lasting})
+		err = errors.Join(
+			rows.Apply([]store.Update{{State: state, Effects: [][]byte{effects}}}),
+			rows.Spill(), rows.MergeOwnIDs(t.Context()), rows.CollectRetryFiles(t.Context()),
+		)
 		if state.Index%2 == 1 {
 			err = errors.Join(err, rows.Flush())
 			c.flushed.Store(state.Index)
@@ -60,7 +77,7 @@ func TestAPowerCutLeavesTheRetryRecordsOfWholeEntries(t *testing.T) {
 	t.Logf("the power was cut %d times", c.cuts)
 }
 
-func checkRetriesAfterCut(cfg Config, _, flushed uint64) error {
+func (e retryEntries) checkAfterCut(cfg Config, _, flushed uint64) error {
 	log, rows, err := openDisk(vfs.Default, cfg, func(error) {})
 	if err != nil {
 		return err
@@ -72,9 +89,9 @@ func checkRetriesAfterCut(cfg Config, _, flushed uint64) error {
 		return fmt.Errorf("entry %d was flushed, and the store has %+v: %v", flushed, states, err)
 	}
 	applied := states[0].Index
-	for index := uint64(1); index <= lastRetryEntry; index++ {
-		kept := index <= applied && (applied < clearingEntry || index >= clearingEntry)
-		for _, want := range retriesOfEntry(index) {
+	for index := uint64(1); index <= e.last; index++ {
+		kept := index <= applied && (applied < e.clearing || index >= e.clearing)
+		for _, want := range e.retriesOf(index) {
 			if record, found, err := rows.Retry(1, want.Position, want.ID); err != nil || found != kept || found && string(record) != string(want.Record) {
 				return fmt.Errorf("after entry %d, the record %q reads as %q: %v", applied, want.Record, record, err)
 			}

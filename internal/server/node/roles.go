@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/model/inventory"
@@ -31,7 +30,7 @@ type rights struct {
 }
 
 func (d *roleGuard) Submit(ctx context.Context, requests []replica.Request) {
-	d.sessionNode.Submit(ctx, slices.DeleteFunc(requests, func(req replica.Request) bool {
+	d.sessionNode.Submit(ctx, deleteRequests(requests, func(req *replica.Request) bool {
 		if req.Agent && d.writesAll {
 			return false
 		}

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/ca"
 	"github.com/cellstone/cellstone/internal/jobs/runner"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -26,6 +29,8 @@ func (d *listeners) openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint
 	return runner.Open(runner.Config{
 		Settings: cfg.Tasks, Dir: cfg.DataDir, Node: cfg.Name, Addr: cfg.Advertise, Logger: cfg.Logger,
 		Secret: d.secret, Peers: d.imagePeers(),
+		Authority:     func() []byte { return d.credentialManager.AuthorityPEM() }, // The manager is opened later.
+		Neighbors:     func() []string { return neighborsOf(d.plane.self, cmp.Or(d.member.Map(), new(cell.Map))) },
 		NodeMemory:    job.Bytes(cfg.Memory),
 		DiskAllowance: job.Bytes(cfg.MinFreeSpace / 8),
 		Room: func() error {
@@ -40,6 +45,23 @@ func (d *listeners) openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint
 			return checkInodes(disk.Ffree, disk.Files)
 		},
 	})
+}
+
+// neighborsOf picks a few storage nodes at random, each from another domain while there are any, and the node's own last.
+func neighborsOf(self cell.NodeID, m *cell.Map) (addrs []string) {
+	const wanted = 3
+	own, _ := m.Node(self)
+	nodes := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cell.Node) bool { return n.ID == self || n.Pool != cell.PoolCheckout || n.Draining })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for taken := map[string]int{own.Domain: 1}; len(addrs) < wanted && len(nodes) > 0; {
+		next := slices.MinFunc(nodes, func(a, b cell.Node) int {
+			return cmp.Or(cmp.Compare(a.Silence, b.Silence), taken[a.Domain]-taken[b.Domain])
+		})
+		nodes = slices.DeleteFunc(nodes, func(n cell.Node) bool { return n.ID == next.ID })
+		addrs = append(addrs, next.Addr)
+		taken[next.Domain]++
+	}
+	return addrs
 }
 
 // checkInodes says whether tasks have left the store enough inodes. They must leave a twentieth, which is also the
@@ -59,6 +81,9 @@ func (d *listeners) taskOutput(ctx context.Context, req adminapi.OutputRequest) 
 	callers := access.From(ctx).Tables()
 	if req.Within == nil || !callers.Covers(*req.Within) {
 		req.Within = &callers
+	}
+	if teams := access.From(ctx).Scope().Teams; len(teams) > 0 {
+		req.Teams = teams
 	}
 	return d.plane.runner.Output(ctx, req)
 }

@@ -20,6 +20,7 @@ func (d *listeners) handleWatchers(ctx context.Context, mux *http.ServeMux, self
 	metrics.Handle(mux, metrics.Sources{
 		Node: d.statusReport, Traffic: &d.plane.traffic, Fleet: self, Expiry: d.credentialManager.Expiry, Now: d.plane.date,
 		Iterations: &d.plane.iterations,
+		Stages:     &d.plane.stages,
 	})
 	health.Handle(mux, d.examine)
 }

@@ -246,7 +246,7 @@ func (k *streamedKeys) forgetUpTo(mark uint64) {
 	}
 }
 
-func (e *Evaluator) backfill(b Backfill, encoded []byte, full bool) (answer Backfilled, err error) {
+func (e *copyWriter) backfill(b Backfill, encoded []byte, full bool) (answer Backfilled, err error) {
 	span, keys := &e.batch.Meta.Span, &e.streamedKeys
 	answer = Backfilled{Bounds: e.bounds, Follows: span.Role.Follows(b.Epoch, b.Stream) && !span.Incomplete, Crowded: e.crowded}
 	answer.Cursor = span.Backfill.Within(e.bounds)

@@ -151,10 +151,12 @@ func (o *Backlog) add(meta *Meta, size int, limit uint64) (trimmed bool) {
 	if o.Size() > limit {
 		trimmed = o.dropSlowest(meta.Clock)
 	}
-	if incoming := &o.Followers[1]; o.Followers[0].Copied >= o.Last && (!incoming.Counted || incoming.Copied >= o.Last) {
+	incoming := &o.Followers[1]
+	copied := o.Followers[0].Copied >= o.Last && (!incoming.Counted || incoming.Copied >= o.Last)
+	if copied {
 		o.Since = meta.Time
 	}
-	if o.kept() && o.keeperNeeds() >= o.Last {
+	if o.kept() && (copied || o.Keepers.Current.Copied >= o.Last) {
 		o.Keepers.Fresh = meta.Time
 	}
 	o.Last, o.Written = meta.Clock, o.Written+uint64(size)
@@ -207,15 +209,21 @@ func (e *Evaluator) Confirmed(clock kv.Timestamp, exact bool) bool {
 	return e.batch.Meta.Span.Confirmed(clock, exact)
 }
 
-// backlogAge bounds the age of this range's oldest write that a failover could drop.
-func (e *Evaluator) backlogAge() (age time.Duration) {
-	span := &e.batch.Meta.Span
-	o := &span.Backlog
+// uncopiedAge bounds the age of this range's oldest write that its standby lacks.
+func (e *Evaluator) uncopiedAge() (age time.Duration) {
+	o := &e.batch.Meta.Span.Backlog
 	for _, f := range o.promotable() {
 		if f.Copied < o.Last {
 			age = max(age, e.elapsedSince(max(o.Since, f.Confirmed)))
 		}
 	}
+	return age
+}
+
+// backlogAge bounds the age of this range's oldest write that a failover could drop.
+func (e *Evaluator) backlogAge() time.Duration {
+	span := &e.batch.Meta.Span
+	o, age := &span.Backlog, e.uncopiedAge()
 	switch {
 	case !span.keeperBoundsLoss():
 		return age

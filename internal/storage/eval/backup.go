@@ -145,7 +145,10 @@ func ParseBackedUp(b []byte) (rows []Keyed, _ error) {
 }
 
 // takeStep returns no report if the step is malformed.
-func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, err error) {
+// A backupServer takes the steps of backups and restores. What a cut asks of every write is in cut.go.
+type backupServer struct{ *Evaluator }
+
+func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte, err error) {
 	meta := &e.batch.Meta
 	bounds := keyspace.Bounds{Table: e.bounds.Table, First: s.Bounds.First, Last: min(s.Bounds.Last, e.bounds.Last)}
 	rows, bad := ParseBackedUp(in)
@@ -194,7 +197,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 
 // hasRows looks for a row that counts for a step. Among many deleted keys or other tables' rows,
 // it says where to go on instead.
-func (e *Evaluator) hasRows(bounds keyspace.Bounds, s Step) (found bool, next *Place, _ error) {
+func (e backupServer) hasRows(bounds keyspace.Bounds, s Step) (found bool, next *Place, _ error) {
 	for c := range e.view.changes.all() {
 		if !c.Deleted && bounds.Contains(bounds.Table, c.Position) && s.counts(c.Position, c.Key) {
 			return true, nil, nil
@@ -222,7 +225,7 @@ func (s Step) counts(p keyspace.Position, key []byte) bool {
 
 // load takes rows until it comes to one that is out of bounds or fenced off, or the batch is full. They get new versions,
 // because a stream copies by version. None is replaced, so a repeat undoes nothing.
-func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *Report) error {
+func (e backupServer) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *Report) error {
 	if e.writeRefusal(new(kv.Command)).Code != kv.OK {
 		report.Verdict = Lagging
 		return nil
@@ -275,12 +278,12 @@ func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *R
 }
 
 // isWithin reports whether a fence is from the log that has a row's writes.
-func (e *Evaluator) isWithin(f Fence, row Keyed) bool {
+func (e backupServer) isWithin(f Fence, row Keyed) bool {
 	return f.Epoch == e.batch.Meta.Span.Role.Epoch && row.Position <= f.Last
 }
 
 // findLoaded looks for the keys of rows that were loaded, until it comes to one that is out of bounds.
-func (e *Evaluator) findLoaded(rows []Keyed, bounds keyspace.Bounds, report *Report) error {
+func (e backupServer) findLoaded(rows []Keyed, bounds keyspace.Bounds, report *Report) error {
 	for _, row := range rows {
 		if !bounds.Contains(bounds.Table, row.Position) {
 			break

@@ -72,13 +72,13 @@ func (k Keyed) WithOwnIDMoved(from, to sharedtable.Owner) Keyed {
 }
 
 // newestID returns a date that no dated ID which the range has applied is later than.
-func (e *Evaluator) newestID() kv.Timestamp {
+func (e backupServer) newestID() kv.Timestamp {
 	w := &e.batch.Meta.Window
 	return max(e.fresh.newest, w.Forgotten, slices.Max(w.Newest[:]))
 }
 
 // forgetIDs has the range treat the dated IDs up to newest as if it had dropped their records.
-func (e *Evaluator) forgetIDs(newest kv.Timestamp, at keyspace.Position) {
+func (e backupServer) forgetIDs(newest kv.Timestamp, at keyspace.Position) {
 	if newest > e.now.Wall.Add(maxSkew) {
 		newest = e.now.Wall // The backup's clocks were ahead. Such IDs are refused anyway, and honest ones must not be.
 	}
@@ -90,7 +90,7 @@ func (e *Evaluator) forgetIDs(newest kv.Timestamp, at keyspace.Position) {
 }
 
 // readOwnIDs returns a page of the records that the range had at a cut. The step's key is a place in the store.
-func (e *Evaluator) readOwnIDs(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, _ error) {
+func (e backupServer) readOwnIDs(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, _ error) {
 	if report.Verdict = e.passedCut(s); report.Verdict != Done || !e.batch.Meta.Window.hasOwnIDs() {
 		return nil, nil
 	}
@@ -109,7 +109,7 @@ func (e *Evaluator) readOwnIDs(s Step, bounds keyspace.Bounds, report *Report) (
 
 // loadOwnID stores a record from a backup, unless a client has used its ID for another request here. A repeat stores it again,
 // so that all the records of one step are in one entry, and a single sample shows whether they have been lost.
-func (e *Evaluator) loadOwnID(row Keyed) error {
+func (e backupServer) loadOwnID(row Keyed) error {
 	retry, _ := parseOwnID(row.Value) // ParseBackedUp has checked it.
 	loaded, _ := splitRecord(retry.Record)
 	present, found, err := e.findRecord(retry.Position, retry.ID)
@@ -120,7 +120,7 @@ func (e *Evaluator) loadOwnID(row Keyed) error {
 }
 
 // hasLoaded reports whether the range has a backup's key or own ID, even if that has expired.
-func (e *Evaluator) hasLoaded(row Keyed) (found bool, err error) {
+func (e backupServer) hasLoaded(row Keyed) (found bool, err error) {
 	if row.IsOwnID() {
 		retry, _ := parseOwnID(row.Value)
 		_, found, err = e.view.retry(retry.Position, retry.ID)

@@ -66,12 +66,12 @@ type KeyList struct {
 // comparedPage is the size of a page whose keys must fit in one FindRows or FindKeys.
 const comparedPage = salvagePage / 4
 
-func (e *Evaluator) beginComparison(c Comparison) KeyList {
+func (e salvager) beginComparison(c Comparison) KeyList {
 	role := e.batch.Meta.Span.Role
 	return KeyList{Bounds: e.bounds, Ready: (role.Mode == Home || role.Mode == Frozen) && role.Epoch >= c.Home, Closed: e.Closed()}
 }
 
-func (e *Evaluator) findRows(f FindRows) (KeyList, error) {
+func (e salvager) findRows(f FindRows) (KeyList, error) {
 	span := &e.batch.Meta.Span
 	answer := e.beginComparison(f.Comparison)
 	knowsGaps := span.Gaps.covers(f.Retired, span.Role.LossEpoch)
@@ -91,7 +91,7 @@ func (e *Evaluator) findRows(f FindRows) (KeyList, error) {
 	return answer, nil
 }
 
-func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
+func (e salvager) listKeys(l ListKeys) (answer KeyList, err error) {
 	span := &e.batch.Meta.Span
 	answer = e.beginComparison(l.Comparison)
 	bounds := e.bounds
@@ -121,7 +121,7 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 	return answer, err
 }
 
-func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
+func (e salvager) findKeys(f FindKeys) (KeyList, error) {
 	span := &e.batch.Meta.Span
 	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
 	for _, k := range f.Keys {

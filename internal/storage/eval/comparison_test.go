@@ -40,6 +40,7 @@ func TestOnlyAComparisonThatNamesItsLeaderOpensAColdHome(t *testing.T) {
 		}
 	}
 	r.compare(eval.Pull{Follower: standbyCopy})
+	r.keptBy(1, tables{standbyCopy}, tables{})
 	if _, values := r.pull(eval.Pull{Follower: standbyCopy, Close: true}); len(values) != 1 || r.closure(standbyCopy).Follower != 0 {
 		t.Errorf("after a comparison it sent %q, and waits for %+v", values, r.closure(standbyCopy))
 	}
@@ -52,6 +53,7 @@ func TestNoCopyIsMadeFromAHomeThatMayBeBehindItsStandby(t *testing.T) {
 			r.compare(*standby)
 		}
 		r.compare(eval.Pull{Follower: incomingCopy})
+		r.keptBy(1, tables{standbyCopy, incomingCopy}, tables{})
 		for _, page := range []*eval.PageRequest{nil, {}} {
 			if answer, values := r.pull(eval.Pull{Follower: incomingCopy, Close: true, Page: page}); answer.Ready || len(values) > 0 {
 				t.Errorf("with a standby that is %s, it sent %q", name, values)

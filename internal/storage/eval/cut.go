@@ -29,7 +29,7 @@ func readCut(r *codec.Reader) Cut {
 }
 
 // mark gives the range a cut that its clock has yet to reach, or renews one.
-func (e *Evaluator) mark(s Step) Verdict {
+func (e backupServer) mark(s Step) Verdict {
 	meta := &e.batch.Meta
 	switch cut := meta.Span.Cut; {
 	case cut.Backup == s.Backup && cut.At == s.At:
@@ -75,7 +75,7 @@ const pageSize = 64 << 10
 const MaxBackupPageSize = 2 * (pageSize + maxRowSize)
 
 // passedCut returns Done if the range has a step's cut, and can take no more writes within it.
-func (e *Evaluator) passedCut(s Step) Verdict {
+func (e backupServer) passedCut(s Step) Verdict {
 	meta := &e.batch.Meta
 	if cut := meta.Span.Cut; cut.At == 0 || cut.Backup != s.Backup || cut.At != s.At {
 		return Missed
@@ -89,7 +89,7 @@ func (e *Evaluator) passedCut(s Step) Verdict {
 }
 
 // read returns the next rows as they were at the cut.
-func (e *Evaluator) read(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, err error) {
+func (e backupServer) read(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, err error) {
 	meta := &e.batch.Meta
 	report.Verdict = e.passedCut(s)
 	if report.Verdict != Done {

@@ -28,7 +28,7 @@ type Account struct {
 	Reached kv.Timestamp `json:",omitempty"`
 }
 
-func (e *Evaluator) accountFor(d Dropped) (a Account, err error) {
+func (e salvager) accountFor(d Dropped) (a Account, err error) {
 	span := &e.batch.Meta.Span
 	a = Account{Bounds: e.bounds, Role: span.Role}
 	if span.Role.Mode == Retired {
@@ -47,7 +47,7 @@ func (e *Evaluator) accountFor(d Dropped) (a Account, err error) {
 	return a, err
 }
 
-func (e *Evaluator) reached() (kv.Timestamp, error) {
+func (e salvager) reached() (kv.Timestamp, error) {
 	span := &e.batch.Meta.Span
 	if latest := max(span.Through, span.LastWrite); latest > 1 {
 		return latest, nil

@@ -194,12 +194,15 @@ func (e *Effects) ParseWithOffsets(b []byte, found func(offset int)) error {
 	e.Meta = ReadMeta(r)
 	flags := r.UintUpTo(effectsFlags)
 	e.ClearSlot, e.Ship, e.Trim = flags&effectsClearSlot != 0, flags&effectsShip != 0, flags&effectsTrim != 0
-	e.Changes, e.Retries = e.Changes[:0], e.Retries[:0]
-	for range r.Count(smallestItem) {
+	count := r.Count(smallestItem)
+	e.Changes = slices.Grow(e.Changes[:0], count)
+	for range count {
 		found(len(b) - r.Len())
 		e.Changes = append(e.Changes, ReadChange(r, e.Meta.Clock))
 	}
-	for range r.Count(smallestItem) {
+	count = r.Count(smallestItem)
+	e.Retries = slices.Grow(e.Retries[:0], count)
+	for range count {
 		found(len(b) - r.Len())
 		retry := ReadRetry(r)
 		retry.Lasting = flags&effectsHaveLasting != 0 && !retry.ID.Dated() && r.Bool()

@@ -78,13 +78,19 @@ func (e *Evaluator) lacksShipment(all []Shipped) bool {
 	return slices.ContainsFunc(all, func(s Shipped) bool { return s.Bounds.Overlaps(e.bounds) && e.batch.Meta.Span.Applied < s.Number })
 }
 
+// A copyWriter writes what a stream and a backfill bring to a following range.
+type copyWriter struct {
+	*Evaluator
+	streamedKeys streamedKeys
+}
+
 type shipment struct {
 	number  uint64
 	at      kv.Timestamp
 	effects Effects
 }
 
-func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
+func (e *copyWriter) apply(a Apply, encoded []byte) (Applied, error) {
 	var shipments []shipment
 	for r := codec.NewReader(encoded); r.More(); {
 		s := shipment{number: r.Uint(), at: kv.Timestamp(r.Int())}
@@ -134,7 +140,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 // they stay at least as long as they do at home.
 //
 // It keeps no rows for a backup. Only a home is given a backup's snapshot time, and a range loses that with its epoch.
-func (e *Evaluator) take(effects *Effects) {
+func (e *copyWriter) take(effects *Effects) {
 	e.observe(effects.Meta.Clock)
 	e.batch.Meta.Span.LastWrite = max(e.batch.Meta.Span.LastWrite, effects.Meta.LastJobChange(e.bounds.Table))
 	window := &e.batch.Meta.Window

@@ -14,9 +14,6 @@ import (
 type Keepers struct {
 	Current, Old Keeper
 
-	// Wanted says that the span may be given a keeper at any time, so that old disks may not know of one.
-	Wanted bool
-
 	// Replaced is the backlog's last entry when the Old keeper stopped counting.
 	Replaced kv.Timestamp
 
@@ -38,9 +35,6 @@ func (k *Keepers) list() [2]Keeper { return [2]Keeper{k.Current, k.Old} }
 
 func (k *Keepers) any() bool { return k.Current.Log != 0 || k.Old.Log != 0 }
 
-// possible reports whether the span may have keepers, whatever has happened since this state.
-func (k *Keepers) possible() bool { return k.Wanted || k.any() }
-
 func (k *Keepers) ahead() bool { return k.Current.Ahead || k.Old.Ahead }
 
 func (k *Keepers) find(log keyspace.TableID) *Keeper {
@@ -54,6 +48,15 @@ func (k *Keepers) find(log keyspace.TableID) *Keeper {
 	return nil
 }
 
+// oldMustHave returns the clock up to which a failover needs the Old keeper's entries. An earlier leader may have counted on
+// more than Copied, and not have stored that. But the backlog kept all that follows Copied, so a successor that counts has it.
+func (k *Keepers) oldMustHave() kv.Timestamp {
+	if k.Current.Copied == 0 {
+		return k.Replaced
+	}
+	return min(k.Old.Copied, k.Replaced)
+}
+
 // kept reports whether the range has a keeper that counts.
 func (o *Backlog) kept() bool { return o.Keepers.Current.Log != 0 }
 
@@ -62,7 +65,7 @@ func (o *Backlog) logged() bool { return o.followed() || o.kept() }
 
 // keep sets the keepers. A new one begins at the backlog's floor, since the standby may lack all that follows.
 func (o *Backlog) keep(current, old keyspace.TableID) {
-	before, next := o.Keepers, Keepers{Current: Keeper{Log: current}, Old: Keeper{Log: old}, Wanted: o.Keepers.Wanted}
+	before, next := o.Keepers, Keepers{Current: Keeper{Log: current}, Old: Keeper{Log: old}}
 	for _, k := range []*Keeper{&next.Current, &next.Old} {
 		if known := before.find(k.Log); known != nil {
 			*k = *known
@@ -134,7 +137,7 @@ func (s *Span) coversOldKeeper() bool {
 
 // The flags of encoded Keepers.
 const (
-	keeperWanted = 1 << iota
+	_ = 1 << iota // Ignored.
 	withKeeper
 	keeperAhead
 	withOldKeeper
@@ -145,8 +148,7 @@ const (
 // appendKeepers writes some clocks as differences, because they are close to the backlog's last entry.
 func appendKeepers(b []byte, o *Backlog) []byte {
 	k := &o.Keepers
-	b = codec.AppendUint(b, codec.Flag(k.Wanted, keeperWanted)|
-		codec.Flag(k.Current.Log != 0, withKeeper)|codec.Flag(k.Current.Ahead, keeperAhead)|
+	b = codec.AppendUint(b, codec.Flag(k.Current.Log != 0, withKeeper)|codec.Flag(k.Current.Ahead, keeperAhead)|
 		codec.Flag(k.Old.Log != 0, withOldKeeper)|codec.Flag(k.Old.Ahead, oldKeeperAhead))
 	if k.Current.Log != 0 {
 		b = codec.AppendInt(codec.AppendUint(b, k.Current.Log), k.Current.Copied-o.Last)
@@ -160,7 +162,6 @@ func appendKeepers(b []byte, o *Backlog) []byte {
 
 func readKeepers(r *codec.Reader, o *Backlog) (k Keepers) {
 	flags := r.UintUpTo(keeperFlags)
-	k.Wanted = flags&keeperWanted != 0
 	if flags&withKeeper != 0 {
 		k.Current = Keeper{Log: readLogID(r), Copied: o.Last + kv.Timestamp(r.Int()), Ahead: flags&keeperAhead != 0}
 		k.Fresh, k.Gap = o.Last+kv.Timestamp(r.Int()), kv.Timestamp(r.Int())

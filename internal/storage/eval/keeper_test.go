@@ -21,7 +21,7 @@ type tables = [2]keyspace.TableID
 
 // keptBy gives a home a revision of its first epoch, and confirms that if the range is cold.
 func (r copyRig) keptBy(revision fleet.Revision, followers, keepers tables) eval.Assigned {
-	a := eval.Assign{Bounds: wholeCopy, Role: eval.Role{Epoch: 1, Revision: revision, Mode: eval.Home}, Followers: followers, Keepers: keepers, WantsKeeper: true}
+	a := eval.Assign{Bounds: wholeCopy, Role: eval.Role{Epoch: 1, Revision: revision, Mode: eval.Home}, Followers: followers, Keepers: keepers}
 	answer, _ := control[eval.Assigned](r, eval.Control{Assign: &a})
 	a.Confirms = answer.Leadership
 	answer, _ = control[eval.Assigned](r, eval.Control{Assign: &a})
@@ -44,7 +44,7 @@ type testLog struct {
 
 // pull confirms what the last one brought.
 func (l *testLog) pull(r copyRig) eval.Kept {
-	keep := eval.Keep{Bounds: wholeCopy, Epoch: 1, Log: l.id, Has: l.has, Limit: 1 << 20, Covers: wholeCopy, Copied: l.has.Closed, Leadership: l.last.Leadership}
+	keep := eval.Keep{Bounds: wholeCopy, Epoch: 1, Log: l.id, Has: l.has, Limit: 1 << 20, AtLeast: 1, Covers: wholeCopy, Copied: l.has.Closed, Leadership: l.last.Leadership}
 	answer, deflated := control[eval.Kept](r, eval.Control{Keep: &keep})
 	if l.last = answer; answer.Open {
 		l.has = answer.Has
@@ -134,6 +134,24 @@ func TestAnOldKeeperCountsForNothingNewAndIsNeededUntilTheStandbyHasCaughtUp(t *
 	}
 	if r.confirmAll(standbyCopy); !replace().OldKeeperCovered {
 		t.Error("the old keeper is still needed")
+	}
+}
+
+// A restored log that is verified too early would let a failover pass for whole.
+func TestAnOldKeeperIsHeldToWhatAnEarlierLeaderMayHaveCountedOn(t *testing.T) {
+	r, old, next := newKeptHome(t, tables{standbyCopy}), testLog{id: firstLog}, testLog{id: secondLog}
+	r.write("k", "confirmed")
+	old.catchUp(r)
+	confirmed := r.leader.Shipped()
+	r.elect()
+	r.keptBy(2, tables{standbyCopy}, tables{0, firstLog})
+	restored := testLog{id: firstLog}
+	if last := restored.pull(r).Last; last < confirmed {
+		t.Errorf("the log needs only the entries up to %d, and alone confirmed %d", last, confirmed)
+	}
+	r.keptBy(3, tables{standbyCopy}, tables{secondLog, firstLog})
+	if next.catchUp(r); restored.pull(r).Last >= confirmed || !slices.Equal(next.values, []string{"confirmed"}) {
+		t.Errorf("the log was answered %+v, and its successor has %q", restored.last, next.values)
 	}
 }
 

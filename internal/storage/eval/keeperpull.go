@@ -63,6 +63,28 @@ type Kept struct {
 
 	// Last is the last entry that the log is to have. No later one has been acknowledged on its word.
 	Last kv.Timestamp `json:"last,omitempty"`
+
+	// Spare says that the standby will do for now. The answer then has entries only if the Keep has an AtLeast.
+	Spare bool `json:"spare,omitempty"`
+}
+
+// keeperDemand is what one leader knows of the need for its keeper. Plain writes have none while the standby keeps up, and
+// then cross regions only once. It is only about speed, since the backlog keeps whatever the standby lacks.
+type keeperDemand struct {
+	until   time.Duration // A write has waited lately.
+	resting bool          // See Keep.Resting.
+}
+
+const (
+	demandLasts = 2 * time.Second
+
+	// spareLag is how far behind a standby may be before the keeper copies plain writes too. A write that waits comes after those.
+	spareLag = time.Second
+)
+
+func (e *Evaluator) needsKeeper() bool {
+	span := &e.batch.Meta.Span
+	return e.now.Mono < e.demand.until || span.Role.LagLimit > 0 || !span.Backlog.protected() || e.uncopiedAge() > spareLag
 }
 
 // keeperPull serves one Keep.
@@ -91,14 +113,16 @@ func (p keeperPull) answer() (answer Kept, entries []byte, err error) {
 	answer.Has.Skipped = max(p.Has.Skipped, span.keeperMaySkip())
 	answer.Has.Closed = max(p.Has.Closed, answer.Has.Skipped)
 	if k == &o.Keepers.Old {
-		answer.Last = min(k.Copied, o.Keepers.Replaced)
+		answer.Last = o.Keepers.oldMustHave()
 		return answer, nil, nil
 	}
 	if err := p.acknowledge(k); err != nil {
 		return answer, nil, err
 	}
-	answer.Last = o.Last
-	e.resting = e.resting || p.Resting
+	answer.Last, answer.Spare = o.Last, !e.needsKeeper()
+	if e.demand.resting = e.demand.resting || p.Resting; answer.Spare && p.AtLeast == 0 {
+		return answer, nil, nil
+	}
 	entries, err = p.fetch(&answer)
 	return answer, entries, err
 }
@@ -185,7 +209,8 @@ func (g *gate) awaits(id keyspace.TableID) bool {
 	return g.cold && id != 0 && !slices.Contains(g.compared, id)
 }
 
-// agreesWith reports whether the range is known to have all that its keepers have. A cold one must first be sure which they are.
+// agreesWith reports whether the range is known to have all that its keepers have. A cold one must first be sure which they are,
+// since its disks may be from before it had any.
 func (g *gate) agreesWith(k *Keepers) bool {
-	return !k.possible() || !k.ahead() && !g.awaits(k.Current.Log) && !g.awaits(k.Old.Log) && (g.current || !g.cold)
+	return !k.ahead() && !g.awaits(k.Current.Log) && !g.awaits(k.Old.Log) && (g.current || !g.cold)
 }

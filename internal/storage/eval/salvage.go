@@ -75,7 +75,10 @@ func backlogPlace(after kv.Timestamp, listed int) []byte {
 }
 
 // salvage lists first the delete log and the rows, which stand in for lost entries, and then the backlog.
-func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
+// A salvager lists what a copy holds, and compares it with another. It changes nothing.
+type salvager struct{ *Evaluator }
+
+func (e salvager) salvage(s Salvage) (answer Salvaged, err error) {
 	span := &e.batch.Meta.Span
 	cut, floor := max(s.Cut, span.Backlog.Start), span.Backlog.Floor
 	streamed := cmp.Or(s.StreamedTo, s.Cut)
@@ -175,7 +178,7 @@ func (s *Span) mayHaveTrimmedWithout(newHome keyspace.TableID) bool {
 	return hasTrimmed && o.follower(newHome) == nil && !slices.ContainsFunc(s.Former.list(), isNewHome)
 }
 
-func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte, size int) (err error) {
+func (e salvager) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte, size int) (err error) {
 	var page Effects
 	if place, err = e.view.reader.Dump(e.bounds, place, size, &page); place == nil {
 		answer.Place = backlogPlace(floor, 0)
@@ -192,7 +195,7 @@ func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fl
 
 // salvageBacklog lists a page of the changes in the entries after a clock, leaving out those of the first entry that
 // have been listed. A page may end within an entry, because as JSON a whole entry can be larger than a frame.
-func (e *Evaluator) salvageBacklog(answer *Salvaged, s Salvage, after kv.Timestamp, listed int) error {
+func (e salvager) salvageBacklog(answer *Salvaged, s Salvage, after kv.Timestamp, listed int) error {
 	size, limit, last := 0, cmp.Or(s.PageSize, salvagePage), e.batch.Meta.Span.Backlog.Last
 	for entry, err := range e.view.reader.Backlog(e.bounds, after) {
 		var effects Effects
@@ -233,7 +236,7 @@ func (s *Salvaged) pack() (writes []byte) {
 }
 
 // lastingDeletes returns those of some writes that deleted a key which still has no row, and that the delete log has not listed.
-func (e *Evaluator) lastingDeletes(writes []fleet.DroppedWrite, logged deleteWindow) (deletes []fleet.DroppedWrite, _ error) {
+func (e salvager) lastingDeletes(writes []fleet.DroppedWrite, logged deleteWindow) (deletes []fleet.DroppedWrite, _ error) {
 	for _, w := range writes {
 		p := keyspace.PositionOf(w.Key)
 		if !w.Deleted || logged.has(p, w.Version) {

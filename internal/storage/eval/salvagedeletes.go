@@ -48,7 +48,7 @@ func readDeleteLogPlace(r *codec.Reader) (age int, next Change) {
 
 // salvageDeleteLog lists a page of a window. The older slot comes first, and the rows follow the last page, so that each
 // key's changes are in order.
-func (e *Evaluator) salvageDeleteLog(answer *Salvaged, wanted keyspace.Bounds, window deleteWindow, place *codec.Reader) error {
+func (e salvager) salvageDeleteLog(answer *Salvaged, wanted keyspace.Bounds, window deleteWindow, place *codec.Reader) error {
 	older, size := e.batch.Meta.Span.DeleteLog.Slot+1, 0
 	for age, from := readDeleteLogPlace(place); age < DeleteSlots; age, from = age+1, (Change{}) {
 		for c, err := range e.view.reader.LoggedDeletes(e.bounds, (older+age)%DeleteSlots, from) {

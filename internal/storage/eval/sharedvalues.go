@@ -59,7 +59,7 @@ func (e *Evaluator) keepShared(key retryKey, shared []byte) {
 // renewShared stores again, in a follower's newest slot, the values that a shipment's records refer to. The follower's slots
 // turn at other times than the home's, so it could otherwise drop a value before those records. It reports whether the
 // batch had room for them all. If not, the next attempt skips those that did fit.
-func (e *Evaluator) renewShared(shipped []Retry) (fit bool, _ error) {
+func (e *copyWriter) renewShared(shipped []Retry) (fit bool, _ error) {
 	var brought map[retryKey]bool // Made when first needed, which for most shipments is never.
 	for _, retry := range shipped {
 		if header, _ := splitRecord(retry.Record); header.changed {

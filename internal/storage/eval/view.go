@@ -20,6 +20,8 @@ type view struct {
 	changes pending[pendingChange] // The latest for each key.
 	retries pending[Retry]
 
+	read [8]readRow // Some that this batch has read from the store, by their hashes. A hot key is read only now and then.
+
 	stored    kv.Timestamp // The clock of the last entry that the store has.
 	lastWrite kv.Timestamp // And of the last that holds more than a clock.
 
@@ -31,6 +33,14 @@ type pendingChange struct {
 	Change
 	after uint64 // The index of the last entry before its batch.
 	place int    // Where in that batch.
+}
+
+type readRow struct {
+	hash     uint64 // A caller may use its key's bytes again, for another key.
+	position keyspace.Position
+	key      []byte
+	row      Row
+	found    bool
 }
 
 type retryKey struct {
@@ -54,7 +64,11 @@ func newView(reader Reader, table keyspace.TableID, clock kv.Timestamp) view {
 
 // change returns a key's pending change, or nil. A row of the change feed may have the same key as a user's, at another position.
 func (v *view) change(p keyspace.Position, key []byte) *pendingChange {
-	return v.changes.find(maphash.Bytes(viewSeed, key), func(c *pendingChange) bool { return c.Position == p && bytes.Equal(c.Key, key) })
+	return v.changeByHash(maphash.Bytes(viewSeed, key), p, key)
+}
+
+func (v *view) changeByHash(hash uint64, p keyspace.Position, key []byte) *pendingChange {
+	return v.changes.find(hash, func(c *pendingChange) bool { return c.Position == p && bytes.Equal(c.Key, key) })
 }
 
 // place returns where the open batch has changed a key, if it has.
@@ -110,6 +124,7 @@ func (v *view) seal(index uint64, clock kv.Timestamp) {
 }
 
 func (v *view) release(stored uint64) {
+	clear(v.read[:]) // The changes that hid them may go.
 	for len(v.sealed) > 0 && v.sealed[0].index <= stored {
 		oldest := v.sealed[0]
 		v.sealed, v.stored = v.sealed[1:], oldest.clock
@@ -119,10 +134,19 @@ func (v *view) release(stored uint64) {
 }
 
 func (v *view) row(p keyspace.Position, key []byte) (Row, bool, error) {
-	if c := v.change(p, key); c != nil {
+	hash := maphash.Bytes(viewSeed, key)
+	if c := v.changeByHash(hash, p, key); c != nil {
 		return c.Row, !c.Deleted, nil
 	}
-	return v.reader.Row(v.table, p, key)
+	read := &v.read[hash%uint64(len(v.read))]
+	if read.hash == hash && read.position == p && bytes.Equal(read.key, key) {
+		return read.row, read.found, nil
+	}
+	row, found, err := v.reader.Row(v.table, p, key)
+	if err == nil {
+		*read = readRow{hash, p, key, row, found}
+	}
+	return row, found, err
 }
 
 // rows merges the pending changes in bounds with the stored rows, from key start of the first position.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // An Update is one step in the life of a replica.
@@ -67,7 +68,7 @@ func (s *Store) buffer(u *Update) (*holding, error) {
 	}
 	for i, encoded := range u.Effects {
 		if err := s.parsed[i].parse(encoded); err != nil {
-			return nil, corrupt(err)
+			return nil, tree.Corrupt(err)
 		}
 	}
 	h.assertFollows(u, s.parsed[:len(u.Effects)])
@@ -115,13 +116,13 @@ func (s *Store) split(u *Update) error {
 		writeApplied(batch, u.Right)
 		writeRange(batch, left)
 		writeRange(batch, right)
-		return errors.Join(s.cutPacks(batch, left.Bounds), copyBacklog(batch, left.Bounds, right.Bounds, copied))
+		return errors.Join(s.retries.CutPacks(batch, left.Bounds), copyBacklog(batch, left.Bounds, right.Bounds, copied))
 	})
 	s.yield(SplitCommitted)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.bounds = left.Bounds
-	s.holdings.add(&holding{id: right.ID, bounds: right.Bounds, life: h.life, records: h.records})
+	s.holdings.add(&holding{id: right.ID, bounds: right.Bounds, life: h.life, spilled: h.spilled})
 	return err
 }
 
@@ -129,10 +130,10 @@ func (s *Store) split(u *Update) error {
 func (s *Store) shorten(h *holding, left cell.Range, discarded keyspace.Bounds) error {
 	defer s.noteErased(discarded)
 	err := s.spill(h, s.db.NewIndexedBatch(), func(batch *pebble.Batch) error {
-		if err := s.cutPacks(batch, left.Bounds); err != nil {
+		if err := s.retries.CutPacks(batch, left.Bounds); err != nil {
 			return err
 		}
-		for _, e := range extentsOf(discarded) {
+		for _, e := range tree.ExtentsOf(discarded) {
 			s.deleteExtent(batch, e)
 		}
 		return writeRange(batch, left)
@@ -159,7 +160,7 @@ func (s *Store) carve(u *Update) error {
 		rest := whole.Bounds
 		cutAt := func(at keyspace.Position) (before keyspace.Bounds) {
 			before, rest = rest.SplitAt(at)
-			err = errors.Join(err, s.cutPacks(batch, before))
+			err = errors.Join(err, s.retries.CutPacks(batch, before))
 			return before
 		}
 		for _, part := range u.Revived {
@@ -177,12 +178,12 @@ func (s *Store) carve(u *Update) error {
 			erased = append(erased, rest)
 		}
 		for _, bounds := range erased {
-			for _, e := range extentsOf(bounds) {
+			for _, e := range tree.ExtentsOf(bounds) {
 				s.deleteExtent(batch, e)
 			}
 		}
-		batch.Delete(rangeKey(sectionApplied, whole.ID), nil)
-		batch.Delete(rangeKey(sectionRange, whole.ID), nil)
+		batch.Delete(tree.RangeKey(tree.Applied, whole.ID), nil)
+		batch.Delete(tree.RangeKey(tree.Range, whole.ID), nil)
 		return err
 	})
 }
@@ -195,22 +196,22 @@ func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {
 	defer s.noteErased(r.Bounds)
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	for _, e := range extentsOf(r.Bounds) {
+	for _, e := range tree.ExtentsOf(r.Bounds) {
 		s.deleteExtent(batch, e)
 	}
-	batch.Delete(rangeKey(sectionApplied, r.ID), nil)
+	batch.Delete(tree.RangeKey(tree.Applied, r.ID), nil)
 	if tombstone != nil {
-		batch.Set(rangeKey(sectionRange, r.ID), encodeRange(*tombstone), nil)
+		batch.Set(tree.RangeKey(tree.Range, r.ID), encodeRange(*tombstone), nil)
 	} else {
-		batch.Delete(rangeKey(sectionRange, r.ID), nil)
+		batch.Delete(tree.RangeKey(tree.Range, r.ID), nil)
 	}
 	return s.commit(batch)
 }
 
 func writeApplied(batch *pebble.Batch, state *State) {
-	batch.Set(rangeKey(sectionApplied, state.Range.ID), encodeApplied(state), nil)
+	batch.Set(tree.RangeKey(tree.Applied, state.Range.ID), encodeApplied(state), nil)
 }
 
 func writeRange(batch *pebble.Batch, r cell.Range) error {
-	return batch.Set(rangeKey(sectionRange, r.ID), encodeRange(r), nil)
+	return batch.Set(tree.RangeKey(tree.Range, r.ID), encodeRange(r), nil)
 }

@@ -12,15 +12,16 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // A range's backlog is under its first position.
 func backlogKey(b keyspace.Bounds, clock kv.Timestamp) []byte {
-	return codec.AppendWord(dataKey(nil, sectionBacklog, b.Table, b.First, nil), uint64(clock))
+	return codec.AppendWord(tree.DataKey(nil, tree.Backlog, b.Table, b.First, nil), uint64(clock))
 }
 
-func backlogAfter(b keyspace.Bounds, after kv.Timestamp) extent {
-	return extent{backlogKey(b, after+1), backlogKey(b, -1)}
+func backlogAfter(b keyspace.Bounds, after kv.Timestamp) tree.Extent {
+	return tree.Extent{Start: backlogKey(b, after+1), End: backlogKey(b, -1)}
 }
 
 // Backlog implements eval.Reader.
@@ -30,7 +31,7 @@ func (s *Store) Backlog(bounds keyspace.Bounds, after kv.Timestamp) iter.Seq2[[]
 		s.yield(BuffersRead)
 		stored := backlogAfter(bounds, after)
 		if len(buffered) > 0 {
-			stored.end = backlogKey(bounds, buffered[0].clock) // They may be spilled meanwhile.
+			stored.End = backlogKey(bounds, buffered[0].clock) // They may be spilled meanwhile.
 		}
 		for pair, err := range s.pairs(stored) {
 			if !yield(pair.value, err) {
@@ -68,7 +69,7 @@ func (s *Store) bufferedBacklog(bounds keyspace.Bounds, after kv.Timestamp) (_ k
 // pieces. See journal/1082.
 func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bounds, b *buffer) {
 	if b.trimmed && h.backlogStart <= b.floor {
-		s.deleteExtent(batch, extent{backlogKey(bounds, h.backlogStart), backlogKey(bounds, b.floor+1)})
+		s.deleteExtent(batch, tree.Extent{Start: backlogKey(bounds, h.backlogStart), End: backlogKey(bounds, b.floor+1)})
 	}
 	for _, entry := range b.backlog {
 		batch.Set(backlogKey(bounds, entry.clock), entry.effects, nil)
@@ -103,7 +104,7 @@ func (s *Store) copyBacklogAhead(left keyspace.Bounds, right *State) (copied str
 	copied = stretch{backlog.Floor, backlog.Floor}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	unread := walk(s.db, backlogAfter(left, copied.after), func(_, entry []byte) bool {
+	unread := tree.Walk(s.db, backlogAfter(left, copied.after), func(_, entry []byte) bool {
 		batch.Set(backlogKey(right.Range.Bounds, eval.ClockOf(entry)), entry, nil)
 		if batch.Len() >= backlogBatchSize {
 			copied.last, err = eval.ClockOf(entry), s.commit(batch)
@@ -121,6 +122,6 @@ func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds, copied stretc
 		batch.Set(backlogKey(right, eval.ClockOf(entry)), entry, nil)
 		return true
 	}
-	earlier := extent{backlogKey(left, 1), backlogKey(left, copied.after+1)}
-	return errors.Join(walk(batch, earlier, add), walk(batch, backlogAfter(left, copied.last), add))
+	earlier := tree.Extent{Start: backlogKey(left, 1), End: backlogKey(left, copied.after+1)}
+	return errors.Join(tree.Walk(batch, earlier, add), tree.Walk(batch, backlogAfter(left, copied.last), add))
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Pebble 2.1 panics on a blob file that it cannot finish, cannot find, or whose footer
@@ -90,7 +92,7 @@ func readEveryBlock(reader *blob.FileReader) error {
 // disguise reports damage in a way that Pebble does not know for damage.
 func disguise(name string, err error) error {
 	if pebble.IsCorruptionError(err) || errors.Is(err, iofs.ErrNotExist) {
-		return corrupt(fmt.Errorf("%s: %s", name, err.Error()))
+		return tree.Corrupt(fmt.Errorf("%s: %s", name, err.Error()))
 	}
 	return err
 }
@@ -102,7 +104,7 @@ func checkBlobCount(metrics func() *pebble.Metrics, names []string) error {
 	// Only a compaction can have added blob files since then. Metrics reads its count of compactions, waits for the
 	// manifest, and then counts the files. So only a second call shows every compaction whose files the first counted.
 	if uint64(found) < m.BlobFiles.LiveCount && metrics().Compact.Count == 0 {
-		return corrupt(fmt.Errorf("it has %d of its %d blob files", found, m.BlobFiles.LiveCount))
+		return tree.Corrupt(fmt.Errorf("it has %d of its %d blob files", found, m.BlobFiles.LiveCount))
 	}
 	return nil
 }

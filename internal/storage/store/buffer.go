@@ -10,6 +10,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store/cpucache"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // A buffer holds one replica's latest entries, which the tree has yet to see. It
@@ -77,7 +79,7 @@ func (e *parsedEntry) parse(encoded []byte) error {
 		e.hashes = append(e.hashes, hashOf(e.Changes[i].Position, e.Changes[i].Key))
 	}
 	for i := range e.Retries {
-		e.hashes = append(e.hashes, hashOfID(e.Retries[i].Position, e.Retries[i].ID))
+		e.hashes = append(e.hashes, retries.Hash(e.Retries[i].Position, e.Retries[i].ID))
 	}
 	return err
 }
@@ -152,7 +154,7 @@ func (b *buffer) addRetries(e *parsedEntry, number uint32) {
 
 func (b *buffer) change(c *eval.Change, it item, hash uint64) {
 	it.offset |= uint32(codec.Flag(c.Row.Expires != 0, itemExpires) | codec.Flag(c.WasExpiring, itemWasExpiring))
-	b.expiring = b.expiring || it.affects(sectionExpiries)
+	b.expiring = b.expiring || it.affects(tree.Expiries)
 	if earlier := b.findChange(hash, c.Position, c.Key); earlier != nil {
 		it.offset |= earlier.offset & itemWasExpiring
 		*earlier = it
@@ -226,10 +228,6 @@ func (b *buffer) trim(floor kv.Timestamp) {
 
 func hashOf(p keyspace.Position, key []byte) uint64 { return maphash.Bytes(seeds[0], key) ^ uint64(p) }
 
-func hashOfID(p keyspace.Position, id kv.RequestID) uint64 {
-	return maphash.Comparable(seeds[0], id) ^ uint64(p)
-}
-
 func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *item {
 	for i := range b.byKey.candidates(hash) {
 		if it := b.changes.at(i); it.position == p && bytes.Equal(b.keyOf(*it), key) {
@@ -240,17 +238,18 @@ func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *item 
 }
 
 // findRetry settles each slot for which the buffer has the last word on an ID. Newer buffers must be asked first.
-func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, found *slotRecords) {
+func (b *buffer) findRetry(found *retries.Lookup) {
+	p, id := found.Position, found.ID
 	var latest [eval.AllSlots]int // One more than the record's place.
-	for i := range b.byID.candidates(hashOfID(p, id)) {
+	for i := range b.byID.candidates(retries.Hash(p, id)) {
 		it := *b.retries.at(i)
 		r, slot := b.retryOf(it), b.slotOf(it)
-		if r.Position == p && r.ID == id && b.keeps(i) && !found.settled[slot] && i >= latest[slot] {
-			found.records[slot], latest[slot] = r.Record, i+1
+		if r.Position == p && r.ID == id && b.keeps(i) && !found.Settled[slot] && i >= latest[slot] {
+			found.Records[slot], latest[slot] = r.Record, i+1
 		}
 	}
 	for slot, at := range b.clearedAt {
-		found.settled[slot] = found.settled[slot] || at > 0 || latest[slot] > 0
+		found.Settled[slot] = found.Settled[slot] || at > 0 || latest[slot] > 0
 	}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // FeedHeads implements eval.Reader. A head is never deleted, so one that is spilled meanwhile is only listed twice.
@@ -19,8 +20,8 @@ func (s *Store) FeedHeads(bounds keyspace.Bounds) (positions []keyspace.Position
 	}
 	s.mu.Unlock()
 	s.yield(BuffersRead)
-	err := walkKeys(s.db, extentOf(sectionFeedHeads, bounds), func(key []byte) bool {
-		p, _ := splitDataKey(key)
+	err := tree.WalkKeys(s.db, tree.ExtentOf(tree.FeedHeads, bounds), func(key []byte) bool {
+		p, _ := tree.SplitDataKey(key)
 		positions = append(positions, p)
 		return true
 	})

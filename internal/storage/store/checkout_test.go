@@ -27,6 +27,7 @@ var (
 	benchMemory = flag.Int64("memory", 2048, "the --memory, in MiB, of the node whose store BenchmarkCheckout runs")
 	benchCache  = flag.Int64("cache", 0, "its --cache-size, in MiB, if that is not the default")
 	benchOrders = flag.Int("orders", 0, "how many orders BenchmarkCheckout stores before it begins to measure")
+	benchValue  = flag.Int("order-size", 300, "the bytes in each of BenchmarkCheckout's orders")
 	benchDated  = flag.Bool("dated", false, "BenchmarkCheckout uses the request IDs that the Go client makes, and not random ones")
 )
 
@@ -108,7 +109,7 @@ type shop struct {
 func itemKey(i int) []byte { return fmt.Appendf(nil, "run/item/%07d", i) }
 
 func (s *shop) newOrder() kv.Op {
-	value := make([]byte, 300)
+	value := make([]byte, *benchValue)
 	s.random.Read(value)
 	return kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "run/order/%010d", s.writes), Value: value, If: kv.Condition{Test: kv.IfAbsent}}
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
-func deleteSection(slot int) section { return sectionDeletes + section(slot) }
+func deleteSection(slot int) tree.Section { return tree.Deletes + tree.Section(slot) }
 
 func deleteLogKey(b []byte, slot int, table keyspace.TableID, c *eval.Change) []byte {
-	return append(codec.AppendWord(dataKey(b, deleteSection(slot), table, c.Position, nil), uint64(c.Row.Version)), c.Key...)
+	return append(codec.AppendWord(tree.DataKey(b, deleteSection(slot), table, c.Position, nil), uint64(c.Row.Version)), c.Key...)
 }
 
 // bufferedDeletes are a write buffer's part of a delete log. What a standby confirms in time never reaches the tree.
@@ -42,7 +43,7 @@ func (d *bufferedDeletes) add(e *eval.Effects) (added int) {
 func (s *Store) writeDeleteLog(batch *pebble.Batch, bounds keyspace.Bounds, d *bufferedDeletes) {
 	for slot := range d {
 		if d[slot].cleared {
-			s.deleteExtent(batch, extentOf(deleteSection(slot), bounds))
+			s.deleteExtent(batch, tree.ExtentOf(deleteSection(slot), bounds))
 		}
 		for i := range d[slot].changes {
 			c := &d[slot].changes[i]
@@ -62,11 +63,11 @@ func (s *Store) LoggedDeletes(bounds keyspace.Bounds, slot int, from eval.Change
 			yield(eval.Change{}, err)
 			return
 		}
-		keys := extentOf(deleteSection(slot), bounds)
-		if start := deleteLogKey(nil, slot, bounds.Table, &from); bytes.Compare(start, keys.end) >= 0 {
+		keys := tree.ExtentOf(deleteSection(slot), bounds)
+		if start := deleteLogKey(nil, slot, bounds.Table, &from); bytes.Compare(start, keys.End) >= 0 {
 			return
-		} else if bytes.Compare(start, keys.start) > 0 {
-			keys.start = start
+		} else if bytes.Compare(start, keys.Start) > 0 {
+			keys.Start = start
 		}
 		for pair, err := range s.pairs(keys) {
 			var c eval.Change
@@ -81,12 +82,12 @@ func (s *Store) LoggedDeletes(bounds keyspace.Bounds, slot int, from eval.Change
 }
 
 func parseLoggedDelete(pair pair) (eval.Change, error) {
-	p, rest := splitDataKey(pair.key)
+	p, rest := tree.SplitDataKey(pair.key)
 	r := codec.NewReader(rest)
 	c := eval.Change{Position: p, Row: eval.Row{Version: kv.Version(r.Word())}, Key: r.Rest(), Deleted: len(pair.value) == 0}
 	err := r.Err()
 	if !c.Deleted && err == nil {
 		c.Row, err = eval.ParseRow(pair.value)
 	}
-	return c, corrupt(err)
+	return c, tree.Corrupt(err)
 }

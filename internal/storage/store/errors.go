@@ -7,25 +7,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
-	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
-
-func corrupt(err error) error {
-	if err == nil || errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
-}
-
-func classify(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, tablefilter.ErrDamaged) || errors.Is(err, retryfile.ErrDamaged) {
-		return corrupt(err)
-	}
-	return err
-}
 
 // classifyOpen is classify for opening, when Pebble does not mark every kind
 // of damage. Whatever is not the system's complaint is about the files.
@@ -36,7 +19,7 @@ func classifyOpen(err error) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return err
 	}
-	return corrupt(err)
+	return tree.Corrupt(err)
 }
 
 // pebbleLogger keeps Pebble's chatter at debug level, and stops it from

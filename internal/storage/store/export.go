@@ -11,6 +11,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // An Export reads one replica as it was at an instant, a chunk at a time.
@@ -20,7 +22,7 @@ type Export struct {
 	store    *Store
 	snapshot *pebble.Snapshot
 	unpin    func()
-	left     []extent
+	left     []tree.Extent
 	piece    keyspace.Bounds
 	digest   *xxhash.Digest
 	contents uint64
@@ -46,13 +48,13 @@ func (s *Store) ExportSettled(state State) *Export { return s.newExport().of(sta
 
 func (s *Store) newExport() *Export {
 	e := &Export{store: s, digest: xxhash.New()}
-	e.unpin = s.retryFiles.Pin(func() { e.snapshot = s.db.NewSnapshot() })
+	e.snapshot, e.unpin = s.retries.Snapshot()
 	return e
 }
 
 func (e *Export) of(state State) *Export {
 	whole := state.Range.Bounds
-	e.State, e.piece, e.left = state, whole, exportedExtents(whole, whole)
+	e.State, e.piece, e.left = state, whole, tree.ExportedExtents(whole, whole)
 	return e
 }
 
@@ -63,10 +65,10 @@ func (e *Export) Narrow(piece keyspace.Bounds) {
 		return
 	}
 	e.piece.First, e.piece.Last = max(piece.First, whole.First), min(piece.Last, whole.Last)
-	e.left = exportedExtents(whole, e.piece)
+	e.left = tree.ExportedExtents(whole, e.piece)
 	for i := range e.left {
-		if sec := e.left[i].section(); sec.holdsPacks() { // An earlier pack of the stripe may reach into the piece.
-			e.left[i].start = dataKey(nil, sec, whole.Table, max(e.piece.First&^stripeMask, whole.First), nil)
+		if sec := e.left[i].Section(); sec.HoldsPacks() { // An earlier pack of the stripe may reach into the piece.
+			e.left[i].Start = tree.DataKey(nil, sec, whole.Table, max(e.piece.First&^retries.StripeMask, whole.First), nil)
 		}
 	}
 }
@@ -75,11 +77,11 @@ func (e *Export) Narrow(piece keyspace.Bounds) {
 func (e *Export) Next(size int) (chunk []byte, err error) {
 	for len(e.left) > 0 && len(chunk) < size && err == nil {
 		finished := true
-		walked := walk(e.snapshot, e.left[0], func(key, value []byte) bool {
+		walked := e.store.retries.Walk(e.snapshot, e.left[0], func(key, value []byte) bool {
 			if finished = len(chunk) < size; finished {
 				chunk, err = e.add(chunk, key, value)
 			} else {
-				e.left[0].start = append([]byte(nil), key...)
+				e.left[0].Start = append([]byte(nil), key...)
 			}
 			return finished && err == nil
 		})
@@ -92,13 +94,13 @@ func (e *Export) Next(size int) (chunk []byte, err error) {
 }
 
 func (e *Export) add(chunk, key, value []byte) (_ []byte, err error) {
-	start, isPack := len(chunk), section(key[0]).holdsPacks()
+	start, isPack := len(chunk), tree.Section(key[0]).HoldsPacks()
 	if isPack {
-		key, value, err = e.store.loadPack(key, value)
+		key, value, err = e.store.retries.LoadPack(key, value)
 	}
 	chunk = codec.AppendBytes(codec.AppendBytes(chunk, key), value)
 	if isPack {
-		e.contents += sumOfPack(key, value, e.piece)
+		e.contents += retries.SumOfPack(key, value, e.piece)
 	} else {
 		e.contents += xxhash.Sum64(chunk[start:])
 	}
@@ -109,10 +111,10 @@ func (e *Export) add(chunk, key, value []byte) (_ []byte, err error) {
 func (e *Export) Rows() iter.Seq2[eval.Change, error] {
 	return func(yield func(eval.Change, error) bool) {
 		wanted := true
-		err := walk(e.snapshot, extentOf(sectionRows, e.State.Range.Bounds), func(key, value []byte) bool {
+		err := tree.Walk(e.snapshot, tree.ExtentOf(tree.Rows, e.State.Range.Bounds), func(key, value []byte) bool {
 			row, err := eval.ParseRow(value)
-			p, name := splitDataKey(key)
-			wanted = yield(eval.Change{Position: p, Key: name, Row: row}, corrupt(err))
+			p, name := tree.SplitDataKey(key)
+			wanted = yield(eval.Change{Position: p, Key: name, Row: row}, tree.Corrupt(err))
 			return wanted
 		})
 		if err != nil && wanted {

@@ -21,6 +21,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 )
 
 // patience is far longer than anything here takes, on any machine.
@@ -344,7 +345,7 @@ func TestRecordsThatCameTwiceSumUpAlikeWhereverTheSpillsFell(t *testing.T) {
 		record  string
 		entries [2][]keyspace.Position
 	}{
-		"each fills a pack":     {noise(1, packSize), [2][]keyspace.Position{{0x100}, {0x100}}},
+		"each fills a pack":     {noise(1, retries.PackSize), [2][]keyspace.Position{{0x100}, {0x100}}},
 		"a split moves them on": {"v", [2][]keyspace.Position{{0, 0x100}, {1, 0x100}}},
 	} {
 		var sums [2]uint64

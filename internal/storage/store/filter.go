@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // maxWarmUp bounds how long a restarted node asks not to lead. The filters that are not in memory by then are read
@@ -22,18 +23,20 @@ func (s *Store) WarmingUp() bool { return s.warmingUp.Load() }
 func openFilters(db *pebble.DB, o Options) (*tablefilter.Set, error) {
 	return tablefilter.New(tablefilter.Config{
 		DB: db, FS: o.FS, Dir: o.Dir, Memory: o.filterMemory(), Priority: filterPriority,
-		Failed: func(err error) { o.Failed(classify(err)) },
+		Failed: func(err error) { o.Failed(tree.Classify(err)) },
 	})
 }
 
 // filterPriority implements tablefilter.Config.Priority. Undated IDs come first, because the event loop itself looks
 // for those, while rows are read ahead. No other section is asked about.
 func filterPriority(smallest, largest []byte) int {
-	covers := func(first, last section) bool { return section(smallest[0]) <= last && first <= section(largest[0]) }
+	covers := func(first, last tree.Section) bool {
+		return tree.Section(smallest[0]) <= last && first <= tree.Section(largest[0])
+	}
 	switch {
-	case covers(retrySection(0), retrySection(eval.AllSlots-1)):
+	case covers(tree.RetrySection(0), tree.RetrySection(eval.AllSlots-1)):
 		return 2
-	case covers(sectionRows, sectionRows):
+	case covers(tree.Rows, tree.Rows):
 		return 1
 	}
 	return 0
@@ -56,23 +59,19 @@ func filterHashes(batch *pebble.Batch) (hashes []uint64, sections tablefilter.Se
 // lacksRow reports whether the filters show that the tree lacks a row.
 func (s *Store) lacksRow(k Key, mayRead bool) bool {
 	var scratch [128]byte
-	return s.filters.Lacks(dataKey(scratch[:0], sectionRows, k.Table, k.Position, k.Key), mayRead)
+	return s.filters.Lacks(tree.DataKey(scratch[:0], tree.Rows, k.Table, k.Position, k.Key), mayRead)
 }
 
 // lacksUndated reports whether the filters in memory show that the tree has no record of an undated ID.
 func (s *Store) lacksUndated(k Key) bool {
-	var scratch [64]byte
-	key := retryKey(scratch[:0], 0, k.Table, k.Position, k.ID)
-	for slot := range eval.AllSlots {
-		if key[0] = byte(retrySection(slot)); !s.filters.Lacks(key, false) {
-			return false
-		}
-	}
-	return true
+	return s.retries.LacksUndated(k.Table, k.Position, k.ID, s.filters)
 }
 
 // LoadFilters brings the Bloom filters of new tables into memory. Tend calls it.
-func (s *Store) LoadFilters(ctx context.Context) error { return classify(s.filters.Load(ctx)) }
+func (s *Store) LoadFilters(ctx context.Context) error {
+	used, err := s.retries.LoadFilters(ctx)
+	return tree.Classify(errors.Join(err, s.filters.Load(ctx, used)))
+}
 
 func (s *Store) tendFilters(ctx context.Context) error {
 	if s.tended == 1 {

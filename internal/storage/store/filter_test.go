@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 func orderKey(n int) []byte { return fmt.Appendf(nil, "order-%d", n) }
@@ -183,8 +184,8 @@ func TestTheFiltersOfFolderFormat6AreUsed(t *testing.T) {
 	db, err := pebble.Open("store", o)
 	for n := 0; n < 1000 && err == nil; n++ {
 		err = errors.Join(
-			db.Set(dataKey(nil, sectionRows, 1, 0, orderKey(n)), eval.AppendRow(nil, eval.Row{}), pebble.NoSync),
-			db.Set(retryKey(nil, 0, 1, 0, orderID(n)), []byte("r"), pebble.NoSync))
+			db.Set(tree.DataKey(nil, tree.Rows, 1, 0, orderKey(n)), eval.AppendRow(nil, eval.Row{}), pebble.NoSync),
+			db.Set(tree.RetryKey(nil, 0, 1, 0, orderID(n)), []byte("r"), pebble.NoSync))
 	}
 	if err := errors.Join(err, db.Flush(), db.Close()); err != nil {
 		t.Fatal(err)
@@ -266,7 +267,7 @@ func TestASectionWithNoFilterLacksNothing(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
 	r.apply(r.created(1), filling("a", 0))
-	if r.filters.Lacks(dataKey(nil, sectionExpiries, 1, 0, []byte("\xff")), true) {
+	if r.filters.Lacks(tree.DataKey(nil, tree.Expiries, 1, 0, []byte("\xff")), true) {
 		t.Error("the filters hide a key")
 	}
 }

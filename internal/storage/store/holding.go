@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 )
 
 // A holding is what the store has in memory for one replica. A replica that has
@@ -22,7 +23,7 @@ type holding struct {
 	// released only after those three show all that it holds.
 	buffers writeBuffers
 
-	records records
+	spilled retries.Summary
 	scanned bool // A read in order has had to search the buffers, since the last Tend.
 
 	// The tree has no backlog entry of this replica below this clock. It is guarded by the store's writing.
@@ -115,7 +116,7 @@ func (s *Store) holdingFor(u *Update) (*holding, error) {
 	stored, _, err := readState(s.db, u.State.Range.ID)
 	s.lives++
 	newest := slices.Max(stored.Meta.Window.Newest[:])
-	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, records: records{newest: newest, found: newest}}
+	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, spilled: retries.NewSummary(newest)}
 	s.holdings.add(h)
 	return h, err
 }

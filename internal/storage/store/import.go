@@ -12,6 +12,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // ErrBadImport reports chunks that no Export of the range could have made. The
@@ -29,15 +31,15 @@ type Import struct {
 	store  *Store
 	name   string
 	state  State
-	left   []extent // The first starts where the open file does.
+	left   []tree.Extent // The first starts where the open file does.
 	file   *sstable.Writer
 	size   int
 	last   []byte
 	paths  []string
 	digest *xxhash.Digest
 
-	isPiece bool     // See pieces.go.
-	covered []extent // By the files that are finished.
+	isPiece bool          // See pieces.go.
+	covered []tree.Extent // By the files that are finished.
 
 	category vfs.DiskWriteCategory // Of the next file. It is stagingCategory until Install, which cannot be given up.
 }
@@ -45,7 +47,7 @@ type Import struct {
 // Import starts to receive a replica. No two imports may share an id.
 func (s *Store) Import(id uint64, state State) *Import {
 	return &Import{
-		store: s, name: fmt.Sprint(id), state: state, left: extentsOf(state.Range.Bounds), digest: xxhash.New(),
+		store: s, name: fmt.Sprint(id), state: state, left: tree.ExtentsOf(state.Range.Bounds), digest: xxhash.New(),
 		category: stagingCategory,
 	}
 }
@@ -55,7 +57,7 @@ func (im *Import) Add(chunk []byte) error {
 	im.digest.Write(chunk)
 	for r := codec.NewReader(chunk); r.More(); {
 		key, value := r.Bytes(), r.Bytes()
-		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize {
+		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= tree.DataPrefixSize {
 			return ErrBadImport
 		}
 		if err := im.advanceTo(key); err != nil {
@@ -71,20 +73,20 @@ func (im *Import) Add(chunk []byte) error {
 
 // advanceTo leaves a file open that key belongs in.
 func (im *Import) advanceTo(key []byte) error {
-	for len(im.left) > 0 && bytes.Compare(key, im.left[0].end) >= 0 {
+	for len(im.left) > 0 && bytes.Compare(key, im.left[0].End) >= 0 {
 		if err := im.finishExtent(); err != nil {
 			return err
 		}
 	}
-	if len(im.left) == 0 || bytes.Compare(key, im.left[0].start) < 0 {
+	if len(im.left) == 0 || bytes.Compare(key, im.left[0].Start) < 0 {
 		return ErrBadImport
 	}
 	if im.size >= importFileSize {
 		key = bytes.Clone(key) // The chunk is not kept.
-		if err := im.finishFile(extent{im.left[0].start, key}); err != nil {
+		if err := im.finishFile(tree.Extent{Start: im.left[0].Start, End: key}); err != nil {
 			return err
 		}
-		im.left[0].start = key
+		im.left[0].Start = key
 	}
 	return im.openFile()
 }
@@ -112,12 +114,12 @@ func (im *Import) finishExtent() error {
 	return im.finishFile(covered)
 }
 
-func (im *Import) finishFile(covered extent) error {
+func (im *Import) finishFile(covered tree.Extent) error {
 	if err := im.openFile(); err != nil {
 		return err
 	}
 	im.covered = append(im.covered, covered)
-	return im.closeFile(im.file.DeleteRange(covered.start, covered.end))
+	return im.closeFile(im.file.DeleteRange(covered.Start, covered.End))
 }
 
 func (im *Import) closeFile(err error) error {
@@ -149,8 +151,8 @@ func (im *Import) writeState() error {
 	}
 	id := im.state.Range.ID
 	return im.closeFile(errors.Join(
-		im.file.Set(rangeKey(sectionApplied, id), encodeApplied(&im.state)),
-		im.file.Set(rangeKey(sectionRange, id), encodeRange(im.state.Range)),
+		im.file.Set(tree.RangeKey(tree.Applied, id), encodeApplied(&im.state)),
+		im.file.Set(tree.RangeKey(tree.Range, id), encodeRange(im.state.Range)),
 	))
 }
 
@@ -159,9 +161,11 @@ func (im *Import) writeState() error {
 // is deleted. Nothing may be applied within either meanwhile.
 func (im *Import) Install(replaces keyspace.Bounds) error {
 	im.category = vfs.WriteCategoryUnspecified
+	deleted := tree.ExtentsOf(im.state.Range.Bounds)
 	if bounds := im.state.Range.Bounds; replaces.Last > bounds.Last {
 		_, shed := replaces.SplitAt(bounds.Last + 1)
-		for _, e := range extentsOf(shed) {
+		deleted = append(deleted, tree.ExtentsOf(shed)...)
+		for _, e := range tree.ExtentsOf(shed) {
 			if err := im.finishFile(e); err != nil {
 				return err
 			}
@@ -174,12 +178,34 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 	}
 	im.store.writing.Lock()
 	defer im.store.writing.Unlock()
+	edit, err := im.deleteRetries(deleted)
+	if err != nil {
+		return err
+	}
 	im.store.forget(replaces)
 	im.store.forget(im.state.Range.Bounds)
-	im.store.packsDeleted.Store(true)
 	im.store.yield(ReplicaDropped)
 	defer im.store.noteErased(replaces)
-	return im.store.ingest(im.paths, SnapshotAdded)
+	return im.store.ingest(im.paths, edit)
+}
+
+// deleteRetries notes what the files delete. If runs of own IDs have any part of that, it stages one more, which takes it
+// out of those. The caller has the store's writing.
+//
+// A table's last description may still be in the memtable, with the changes that it rests on. Pebble flushes those before
+// it ingests a file that has the same key.
+func (im *Import) deleteRetries(deleted []tree.Extent) (retries.Edit, error) {
+	for _, e := range deleted {
+		im.store.retries.NoteDeleted(e)
+	}
+	edit := im.store.retries.TakeEdit()
+	if edit.Empty() {
+		return edit, nil
+	}
+	if err := im.openFile(); err != nil {
+		return edit, err
+	}
+	return edit, im.closeFile(edit.Write(im.file.Set, im.file.Delete))
 }
 
 // Discard deletes the files of an import that will not be installed.

@@ -37,6 +37,7 @@ const (
 	BuffersRead     Point = "buffers read"     // An ordered read has copied from the buffers, and will read Pebble.
 
 	RetryFilesCounted Point = "retry files counted" // A collection knows which are unused, and has deleted none.
+	OwnIDsMerged      Point = "own IDs merged"      // A merge has written a table, which has yet to replace its inputs.
 )
 
 // goroutines is the Interleaver of a real node.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Kept implements eval.Reader.
@@ -16,7 +17,7 @@ func (s *Store) Kept(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed,
 	if err := s.spillIf(func(h *holding) bool { return h.bounds.Overlaps(bounds) && h.dropsKept() }); err != nil {
 		return func(yield func(eval.Keyed, error) bool) { yield(eval.Keyed{}, err) }
 	}
-	return s.keyed(sectionKept, bounds, start, eval.ParseRow)
+	return s.keyed(tree.Kept, bounds, start, eval.ParseRow)
 }
 
 func (h *holding) dropsKept() bool {
@@ -37,11 +38,11 @@ func (h *holding) keptIn(from *eval.Change, last keyspace.Position) iter.Seq[eva
 
 func (s *Store) writeKept(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
 	if b.dropped {
-		s.deleteExtent(batch, extentOf(sectionKept, bounds))
+		s.deleteExtent(batch, tree.ExtentOf(tree.Kept, bounds))
 	}
 	for i := range b.kept {
 		c := &b.kept[i]
-		s.key, s.value = dataKey(s.key[:0], sectionKept, bounds.Table, c.Position, c.Key), eval.AppendRow(s.value[:0], c.Row)
+		s.key, s.value = tree.DataKey(s.key[:0], tree.Kept, bounds.Table, c.Position, c.Key), eval.AppendRow(s.value[:0], c.Row)
 		batch.Set(s.key, s.value, nil)
 	}
 }

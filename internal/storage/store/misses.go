@@ -5,6 +5,8 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 )
 
 // A lookup is a key that may turn out to be a Miss, with its replica.
@@ -21,9 +23,12 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 	list := candidateLists.Get().(*[]Miss)
 	candidates, commits := s.appendUncached((*list)[:0], keys)
 	for i := range candidates {
-		if m := &candidates[i]; m.isRow() && s.lacksRow(m.key, false) || m.key.isUndated() && s.lacksUndated(m.key) {
+		switch m := &candidates[i]; {
+		case m.isRow() && s.lacksRow(m.key, false):
 			s.absent.add(m.name, commits)
-		} else {
+		case m.key.isUndated() && s.lacksUndated(m.key):
+			s.absent.add(m.name, m.spills)
+		default:
 			misses = append(misses, *m)
 		}
 	}
@@ -40,7 +45,7 @@ func (s *Store) appendUncached(uncached []Miss, keys iter.Seq[Key]) (_ []Miss, c
 	group := s.group[:0]
 	for k := range keys {
 		if h := s.holdings.at(k.Table, k.Position); h != nil {
-			group = append(group, lookup{Miss{k.Request, k, k.nameIn(h)}, h})
+			group = append(group, lookup{Miss{k.Request, k, k.nameIn(h), h.spilled.Spills()}, h})
 		}
 		if len(group) == prefetchGroup {
 			uncached, group = s.appendUncachedOf(uncached, group), group[:0]
@@ -79,7 +84,7 @@ func (s *Store) isUncached(l *lookup) bool {
 	case l.IsScan():
 		return !l.key.Scan.Feed || s.feedIsInTree(l.key)
 	case !id.IsZero():
-		return !id.Dated() || !l.records.lack(l.key.Position, id, s.sessions)
+		return !l.spilled.LacksDated(l.key.Position, id, s.sessions)
 	case s.cache.has(l.name): // If it has a row, it does not matter who else does.
 		return false
 	}
@@ -92,26 +97,37 @@ func (k *Key) nameIn(h *holding) counterName {
 	if k.ID.IsZero() {
 		return nameOf(h.life, k.Position, k.Key)
 	}
-	return counterName{hashOfID(k.Position, k.ID), k.ID.Seq + h.life}
+	return counterName{retries.Hash(k.Position, k.ID), k.ID.Seq + h.life}
 }
 
 func (k *Key) isUndated() bool { return !k.ID.IsZero() && !k.ID.Dated() }
 
-// absences has recent names that the filters showed the tree to lack, so that the event loop need not ask them again. A note
-// holds only until the next commit. It is safe for concurrent use.
-type absences [1 << 13]atomic.Uint64
+// absences has recent names that the tree was shown to lack, so that the event loop need not look again. Each note is for a
+// count from before the look: of the store's commits for a row, and of its replica's spills for a record. It is safe for
+// concurrent use.
+type absences [1 << 11]absenceSet
 
-func (a *absences) place(name counterName, commits uint64) (_ *atomic.Uint64, note uint64) {
-	return &a[name[1]%uint64(len(a))], maphash.Comparable(seeds[0], [...]uint64{name[0], name[1], commits})
+// An absenceSet fills one line of the processor's cache. A new note replaces its oldest, so that those of requests in flight stay.
+type absenceSet struct {
+	added atomic.Uint64
+	notes [7]atomic.Uint64
 }
 
-// add takes the count of commits from before the filters were asked.
-func (a *absences) add(name counterName, commits uint64) {
-	at, note := a.place(name, commits)
-	at.Store(note)
+func (a *absences) place(name counterName, count uint64) (_ *absenceSet, note uint64) {
+	return &a[name[0]%uint64(len(a))], maphash.Comparable(seeds[0], [...]uint64{name[0], name[1], count})
 }
 
-func (a *absences) has(name counterName, commits uint64) bool {
-	at, note := a.place(name, commits)
-	return at.Load() == note
+func (a *absences) add(name counterName, count uint64) {
+	set, note := a.place(name, count)
+	set.notes[set.added.Add(1)%uint64(len(set.notes))].Store(note)
+}
+
+func (a *absences) has(name counterName, count uint64) bool {
+	set, note := a.place(name, count)
+	for i := range set.notes {
+		if set.notes[i].Load() == note {
+			return true
+		}
+	}
+	return false
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 )
 
 // A model is one table on two nodes, which apply the same log but spill, restart
@@ -43,7 +44,7 @@ func (m *model) record(n recordName) []byte {
 }
 
 // places are in and beside a few stripes.
-var places = []keyspace.Position{0, 1, 2, stripeMask, stripeMask + 1, stripeMask + 2, 9 * stripeMask, math.MaxUint64 - 1, math.MaxUint64}
+var places = []keyspace.Position{0, 1, 2, retries.StripeMask, retries.StripeMask + 1, retries.StripeMask + 2, 9 * retries.StripeMask, math.MaxUint64 - 1, math.MaxUint64}
 
 var theKey = []byte("k")
 

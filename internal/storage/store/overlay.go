@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // overlaySize is how many buffered changes a read in order sorts at a time. A page of a sweep needs no more.
@@ -23,36 +24,36 @@ const overlaySize = 512
 // Only the changes that add a key to the section are sorted. A deletion yields nothing, so no caller could stop a read
 // that went through the buffers once for every few hundred deletions. Each key of the tree is looked up in the buffers
 // instead. See journal/1083. A gap is yielded for every GapKeys deleted keys of the tree.
-func (s *Store) latest(bounds keyspace.Bounds, e extent) iter.Seq2[pair, error] {
+func (s *Store) latest(bounds keyspace.Bounds, e tree.Extent) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		gaps := newGapCounter()
-		for left := e; bytes.Compare(left.start, left.end) < 0; {
+		for left := e; bytes.Compare(left.Start, left.End) < 0; {
 			over, end, buffers := s.overlay(bounds, left)
 			s.yield(BuffersRead)
-			for p, err := range merge(over, s.pairsUnder(buffers, extent{left.start, end}, gaps)) {
+			for p, err := range merge(over, s.pairsUnder(buffers, tree.Extent{Start: left.Start, End: end}, gaps)) {
 				if !yield(p, err) || err != nil {
 					return
 				}
 			}
-			left.start = end
+			left.Start = end
 		}
 	}
 }
 
 // pairsUnder yields the keys that the tree has in e, as some buffers leave them. It does not read a value that a buffer
 // has replaced or deleted, which could take a read of the disk for each.
-func (s *Store) pairsUnder(buffers writeBuffers, e extent, gaps *gapCounter) iter.Seq2[pair, error] {
-	if section(e.start[0]) == sectionKept { // No change alters a kept row, and they are only deleted all at once.
+func (s *Store) pairsUnder(buffers writeBuffers, e tree.Extent, gaps *gapCounter) iter.Seq2[pair, error] {
+	if tree.Section(e.Start[0]) == tree.Kept { // No change alters a kept row, and they are only deleted all at once.
 		return s.pairs(e)
 	}
 	return func(yield func(pair, error) bool) {
-		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end, SkipPoint: gaps.see})
+		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.Start, UpperBound: e.End, SkipPoint: gaps.see})
 		if err != nil {
-			yield(pair{}, classify(err))
+			yield(pair{}, tree.Classify(err))
 			return
 		}
 		wanted, limit := true, gaps.limit[:]
-		for state := it.SeekGEWithLimit(e.start, limit); state != pebble.IterExhausted; state = it.NextWithLimit(limit) {
+		for state := it.SeekGEWithLimit(e.Start, limit); state != pebble.IterExhausted; state = it.NextWithLimit(limit) {
 			var value []byte
 			if state == pebble.IterValid {
 				if value, err = s.valueUnder(buffers, it); err != nil {
@@ -70,7 +71,7 @@ func (s *Store) pairsUnder(buffers writeBuffers, e extent, gaps *gapCounter) ite
 			}
 		}
 		if err := it.Close(); err != nil && wanted {
-			yield(pair{}, classify(err))
+			yield(pair{}, tree.Classify(err))
 		} else if wanted && gaps.due() {
 			yield(gaps.takeGap(), nil) // In the next extent it would be out of order. See journal/1463.
 		}
@@ -93,8 +94,8 @@ func (s *Store) valueUnder(buffers writeBuffers, it *pebble.Iterator) ([]byte, e
 // The latest change decides even if it does not affect the expiry index. An older one, in the buffer that is being
 // flushed, may have removed an expiry that Pebble still has. See journal/500.
 func (s *Store) bufferedValue(buffers writeBuffers, dataKey []byte) (value []byte, changed bool) {
-	sec := section(dataKey[0])
-	p, key := splitDataKey(dataKey)
+	sec := tree.Section(dataKey[0])
+	p, key := tree.SplitDataKey(dataKey)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b, latest := buffers.find(hashOf(p, key), p, key)
@@ -124,38 +125,38 @@ func merge(over []pair, under iter.Seq2[pair, error]) iter.Seq2[pair, error] {
 }
 
 // overlay returns all that the buffers add from the start of e until end, and those buffers.
-func (s *Store) overlay(bounds keyspace.Bounds, e extent) (over []pair, end []byte, buffers writeBuffers) {
+func (s *Store) overlay(bounds keyspace.Bounds, e tree.Extent) (over []pair, end []byte, buffers writeBuffers) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h, sec := s.holdings.at(bounds.Table, bounds.First), section(e.start[0])
+	h, sec := s.holdings.at(bounds.Table, bounds.First), tree.Section(e.Start[0])
 	if h == nil {
-		return nil, e.end, buffers
+		return nil, e.End, buffers
 	}
 	var from eval.Change
-	from.Position, from.Key = splitDataKey(e.start)
+	from.Position, from.Key = tree.SplitDataKey(e.Start)
 	for _, c := range lowest(h.changesIn(sec, &from, &bounds.Last), overlaySize+1, &bounds.Last) {
-		over = append(over, pair{key: dataKey(nil, sec, bounds.Table, c.Position, c.Key), value: valueIn(sec, c)})
+		over = append(over, pair{key: tree.DataKey(nil, sec, bounds.Table, c.Position, c.Key), value: valueIn(sec, c)})
 	}
 	h.scanned = h.scanned || len(over) > 0
 	if len(over) > overlaySize {
 		return over[:overlaySize], over[overlaySize].key, h.buffers
 	}
-	return over, e.end, h.buffers
+	return over, e.End, h.buffers
 }
 
 // isIn reports whether a change leaves its key in a section.
-func isIn(sec section, c *eval.Change) bool {
-	if sec == sectionExpiries {
+func isIn(sec tree.Section, c *eval.Change) bool {
+	if sec == tree.Expiries {
 		return c.Row.Expires != 0
 	}
 	return !c.Deleted
 }
 
-func valueIn(sec section, c *eval.Change) []byte {
+func valueIn(sec tree.Section, c *eval.Change) []byte {
 	switch {
 	case !isIn(sec, c):
 		return nil
-	case sec == sectionExpiries:
+	case sec == tree.Expiries:
 		return codec.AppendInt(nil, c.Row.Expires)
 	}
 	return eval.AppendRow(nil, c.Row)
@@ -163,13 +164,13 @@ func valueIn(sec section, c *eval.Change) []byte {
 
 // changesIn yields, in no order, the changes that leave a key in a section, from a place up to a last position.
 // Each is its key's latest in either buffer. The caller has s.mu.
-func (h *holding) changesIn(sec section, from *eval.Change, last *keyspace.Position) iter.Seq[eval.Change] {
-	if sec == sectionKept {
+func (h *holding) changesIn(sec tree.Section, from *eval.Change, last *keyspace.Position) iter.Seq[eval.Change] {
+	if sec == tree.Kept {
 		return h.keptIn(from, *last)
 	}
 	return func(yield func(eval.Change) bool) {
 		for which, b := range h.buffers {
-			if b == nil || sec == sectionExpiries && !b.expiring {
+			if b == nil || sec == tree.Expiries && !b.expiring {
 				continue
 			}
 			for _, it := range b.changes.all() {
@@ -199,7 +200,9 @@ func (b *buffer) has(c *eval.Change) bool {
 
 // affects reports whether flushing a change writes or deletes a key in a section. Every change affects the rows. It
 // affects the expiry index only if its row has an expiry, or replaces a row that had one.
-func (it item) affects(sec section) bool { return sec != sectionExpiries || it.offset&itemFlags != 0 }
+func (it item) affects(sec tree.Section) bool {
+	return sec != tree.Expiries || it.offset&itemFlags != 0
+}
 
 // lowest returns the first n changes in order, and sorts few of the rest. It lowers last as it goes, so that few of the
 // rest need be decoded either.

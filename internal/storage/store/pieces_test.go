@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // stagePieces takes pieces from each source in turn, the last first.
@@ -33,13 +34,13 @@ func (r rig) fillEverySection() *Export {
 	state := r.created(1)
 	r.writing.Lock()
 	batch := r.db.NewBatch()
-	for _, sec := range dataSections {
+	for _, sec := range tree.DataSections {
 		for i := range 16 {
 			p := keyspace.Whole(1).Slice(i, 16).Last
-			if sec.holdsLog() {
+			if sec == tree.Backlog {
 				p = 0
 			}
-			batch.Set(dataKey(nil, sec, 1, p, []byte{byte(i)}), []byte("v"), nil)
+			batch.Set(tree.DataKey(nil, sec, 1, p, []byte{byte(i)}), []byte("v"), nil)
 		}
 	}
 	r.must(r.commit(batch))

@@ -11,12 +11,13 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/golden"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 func TestPinnedFormats(t *testing.T) {
 	f := golden.New(t)
 	defer f.Check()
-	f.Linef("heads of feeds: %02x", sectionFeedHeads)
+	f.Linef("heads of feeds: %02x", tree.FeedHeads)
 	fs := vfs.NewMem()
 	r := openInBulk(t, fs)
 	ownID := kv.RequestID{Session: 6, Seq: 7}

@@ -6,6 +6,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // A Key names a row, a retry record, or the page of a scan.
@@ -23,8 +25,9 @@ type Key struct {
 type Miss struct {
 	Request int // That of its Key.
 
-	key  Key
-	name counterName
+	key    Key
+	name   counterName
+	spills uint64 // Of its replica, before anything was read.
 }
 
 // IsScan reports whether the miss is a whole page.
@@ -50,13 +53,13 @@ const DefaultFetchMemory = 16 << 20
 
 // warm reads a page or a record, and notes only an absence. The blocks stay in Pebble's cache or the kernel's. If the read
 // fails, either a file has gone meanwhile, or the real read will fail too.
-func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
+func (k *seeker) warm(s *Store, m *Miss) {
 	if key := m.key; key.Scan != nil && key.Scan.Feed {
 		k.warmFeed(s, key)
 	} else if key.Scan != nil {
 		eval.RehearseScan(treeRows{s}, key.Table, key.Position, key.Scan)
-	} else if found := new(slotRecords); k.findRetry(s, key, found) == nil && found.best() == nil {
-		s.absent.add(m.name, commits)
+	} else if l := (retries.Lookup{Table: key.Table, Position: key.Position, ID: key.ID}); k.findRetry(s, &l) == nil && l.Best() == nil {
+		s.absent.add(m.name, m.spills)
 	}
 }
 
@@ -66,7 +69,7 @@ func (k *seeker) warm(s *Store, m *Miss, commits uint64) {
 // It stops once all the fetches under way hold FetchMemory, because no limit on requests has applied yet. The other rows
 // are read when they are needed, if their requests are admitted.
 func (s *Store) Fetch(misses []Miss) (err error) {
-	err = classify(s.filters.Repair())
+	err = tree.Classify(s.filters.Repair())
 	own, commits := s.borrowSeeker()
 	s.yield(PrefetchBegun)
 	rows := make([]fetchedRow, len(misses))
@@ -78,7 +81,7 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 			break
 		}
 		if !misses[i].isRow() {
-			own.warm(s, &misses[i], commits)
+			own.warm(s, &misses[i])
 			continue
 		}
 		// The filters are consulted after the seeker has been borrowed, so they have every key of so many commits.
@@ -168,7 +171,7 @@ func closeSeekers(seekers ...*seeker) error {
 	for _, k := range seekers {
 		err = errors.Join(err, k.close())
 	}
-	return classify(err)
+	return tree.Classify(err)
 }
 
 func (f *fetched) put(name counterName, row fetchedRow, limit int) {

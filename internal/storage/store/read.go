@@ -2,15 +2,13 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"iter"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 var _ eval.Reader = (*Store)(nil)
@@ -50,23 +48,23 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 
 // Rows implements eval.Reader.
 func (s *Store) Rows(table keyspace.TableID, p keyspace.Position, start []byte) iter.Seq2[eval.Keyed, error] {
-	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, eval.ParseRow)
+	return s.keyed(tree.Rows, keyspace.Bounds{Table: table, First: p, Last: p}, start, eval.ParseRow)
 }
 
 // Within implements eval.Reader.
 func (s *Store) Within(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
-	return s.keyed(sectionRows, bounds, start, eval.ParseRow)
+	return s.keyed(tree.Rows, bounds, start, eval.ParseRow)
 }
 
 // Expiring implements eval.Reader.
 func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
-	return s.keyed(sectionExpiries, bounds, start, func(value []byte) (eval.Row, error) {
+	return s.keyed(tree.Expiries, bounds, start, func(value []byte) (eval.Row, error) {
 		r := codec.NewReader(value)
 		return eval.Row{Expires: kv.Timestamp(r.Int())}, r.Finish()
 	})
 }
 
-func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
+func (s *Store) keyed(sec tree.Section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
 	return parsePairs(s.latest(bounds, extentFrom(sec, bounds, start)), parse)
 }
 
@@ -74,13 +72,13 @@ func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse f
 type treeRows struct{ *Store }
 
 func (t treeRows) Within(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
-	return parsePairs(t.pairsUnder(writeBuffers{}, extentFrom(sectionRows, bounds, start), newGapCounter()), eval.ParseRow)
+	return parsePairs(t.pairsUnder(writeBuffers{}, extentFrom(tree.Rows, bounds, start), newGapCounter()), eval.ParseRow)
 }
 
 // extentFrom begins at a key of the first position.
-func extentFrom(sec section, bounds keyspace.Bounds, start []byte) extent {
-	e := extentOf(sec, bounds)
-	e.start = append(e.start, start...)
+func extentFrom(sec tree.Section, bounds keyspace.Bounds, start []byte) tree.Extent {
+	e := tree.ExtentOf(sec, bounds)
+	e.Start = append(e.Start, start...)
 	return e
 }
 
@@ -92,11 +90,11 @@ func parsePairs(pairs iter.Seq2[pair, error], parse func([]byte) (eval.Row, erro
 				return
 			}
 			row := eval.Keyed{Gap: pair.gap}
-			row.Position, row.Key = splitDataKey(pair.key)
+			row.Position, row.Key = tree.SplitDataKey(pair.key)
 			if !pair.gap {
 				row.Row, err = parse(pair.value)
 			}
-			if !yield(row, corrupt(err)) {
+			if !yield(row, tree.Corrupt(err)) {
 				return
 			}
 		}
@@ -109,10 +107,15 @@ type pair struct {
 }
 
 // pairs yields a copy of each key in e, with its value.
-func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
+func (s *Store) pairs(e tree.Extent) iter.Seq2[pair, error] {
+	return pairsOf(func(visit func(key, value []byte) bool) error { return tree.Walk(s.db, e, visit) })
+}
+
+// pairsOf yields a copy of whatever a walk lends.
+func pairsOf(each func(visit func(key, value []byte) bool) error) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		wanted := true
-		err := walk(s.db, e, func(key, value []byte) bool {
+		err := each(func(key, value []byte) bool {
 			wanted = yield(pair{key: bytes.Clone(key), value: bytes.Clone(value)}, nil)
 			return wanted
 		})
@@ -120,42 +123,4 @@ func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
 			yield(pair{}, err)
 		}
 	}
-}
-
-// walk lends each key in e to visit, until it returns false.
-func walk(r pebble.Reader, e extent, visit func(key, value []byte) bool) error {
-	return iterate(r, e, func(it *pebble.Iterator) bool {
-		value, err := it.ValueAndErr()
-		return err == nil && visit(it.Key(), value)
-	})
-}
-
-// walkKeys is walk for a caller that needs no values, which may each take a read of the disk.
-func walkKeys(r pebble.Reader, e extent, visit func(key []byte) bool) error {
-	return iterate(r, e, func(it *pebble.Iterator) bool { return visit(it.Key()) })
-}
-
-func iterate(r pebble.Reader, e extent, visit func(*pebble.Iterator) bool) error {
-	it, err := r.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
-	if err != nil {
-		return classify(err)
-	}
-	for it.First(); it.Valid() && visit(it); it.Next() {
-	}
-	return classify(it.Close())
-}
-
-func get(r pebble.Reader, key []byte) (value []byte, found bool, err error) {
-	lent, closer, err := r.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	}
-	if err != nil {
-		return nil, false, classify(err)
-	}
-	value = bytes.Clone(lent)
-	if err := closer.Close(); err != nil { // Only now does Pebble say that a blob file could not be read.
-		return nil, false, classify(err)
-	}
-	return value, true, nil
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Pebble frees the space of deleted and replaced data as a side effect of later writes. A node that is short of space
@@ -87,14 +89,14 @@ func (s *Store) startBlobRewrites(m *pebble.Metrics) error {
 		return nil
 	}
 	_, err := s.db.AsyncFlush()
-	return classify(err)
+	return tree.Classify(err)
 }
 
 // flushInPieces spreads its cuts over the whole store.
 func (s *Store) flushInPieces() error {
 	levels, err := s.db.SSTables()
 	if err != nil {
-		return classify(err)
+		return tree.Classify(err)
 	}
 	var cuts [][]byte
 	starts := startsOfLargeTables(levels)
@@ -113,7 +115,7 @@ func (s *Store) compactToBottom(ctx context.Context) error {
 	for range len(s.options.Levels) - 1 {
 		levels, err := s.db.SSTables()
 		if err != nil {
-			return classify(err)
+			return tree.Classify(err)
 		}
 		starts := startsOfLargeTables(levels)
 		for _, tables := range levels[:len(levels)-1] {
@@ -161,5 +163,5 @@ func (s *Store) compactTableAt(ctx context.Context, key []byte) error {
 		s.garbage.clean.Store(false)
 		return nil
 	}
-	return errors.Join(classify(err), s.changed())
+	return errors.Join(tree.Classify(err), s.changed())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // rowsOf returns effects that write a row of some size at each of the first positions. A size of zero deletes them.
@@ -109,7 +110,7 @@ func TestScatteredDeletesAreReclaimedWithLittleRoom(t *testing.T) {
 		var deletes eval.Effects
 		for changes := range slices.Chunk(rowsOf(tables*rows, 100).Changes, rows) {
 			for _, c := range changes {
-				r.must(r.db.Set(dataKey(nil, sectionRows, 1, c.Position, c.Key), eval.AppendRow(nil, c.Row), pebble.NoSync))
+				r.must(r.db.Set(tree.DataKey(nil, tree.Rows, 1, c.Position, c.Key), eval.AppendRow(nil, c.Row), pebble.NoSync))
 			}
 			r.must(r.Compact(t.Context(), state.Range.Bounds))
 			for _, c := range changes[:rows/2] {

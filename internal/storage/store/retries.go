@@ -1,200 +1,104 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
-	"hash/maphash"
+	"context"
+	"errors"
 	"iter"
-	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
-	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
-// records is what memory knows of the retry records in the tree. The ID of a request
-// that was refused comes back within seconds, and under overload thousands do.
-type records struct {
-	recent []spilledIDs // The latest few spills. It is never changed in place.
-	newest kv.Timestamp // No other has an ID born later.
-	found  kv.Timestamp // No ID born later was there when the holding was made.
+// This is where the write buffers meet package retries, which has the records that have left them.
+
+func (s *Store) openRetries(o Options) (*retries.Keeper, error) {
+	return retries.Open(retries.Config{
+		DB: s.db, FS: o.FS, Dir: o.FS.PathJoin(o.Dir, "retries"),
+		OpenFiles: o.openRetryFiles(), FilterMemory: o.filterMemory() / 2, BulkSize: o.BulkSize, VainSearches: &s.vainSearches,
+		Writing: s.writing, Commit: s.commit, Flush: s.flushMemtable,
+		HasRoom: s.guard.hasRoom, Unflushed: s.unflushed, ShortOfSpace: s.ShortOfSpace,
+		FilesCounted: func() { s.yield(RetryFilesCounted) },
+		RunsMerged:   func() { s.yield(OwnIDsMerged) },
+	})
 }
 
-// sessions has the latest birth among the IDs of each session that the store has spilled. Sessions whose hashes
-// collide share a place. It shows that an ID is new even if its client's clock is minutes behind all the others.
-type sessions []atomic.Int64
+// CollectRetryFiles deletes the retry files that hold no record any longer. Tend does so too, and must not overlap with it.
+func (s *Store) CollectRetryFiles(ctx context.Context) error { return s.retries.Collect(ctx) }
 
-func (ss sessions) of(id kv.RequestID) *atomic.Int64 {
-	return &ss[maphash.Comparable(seeds[0], id.Session)>>32*uint64(len(ss))>>32]
-}
-
-func (ss sessions) lack(id kv.RequestID) bool { return int64(id.Born) > ss.of(id).Load() }
-
-// add needs the store's writing.
-func (ss sessions) add(id kv.RequestID) {
-	if latest := ss.of(id); int64(id.Born) > latest.Load() {
-		latest.Store(int64(id.Born))
-	}
-}
-
-type spilledIDs struct {
-	filter tablefilter.Bloom
-	newest kv.Timestamp
-}
-
-const recentSpills = 32
-
-// idsPerLine is low because an ID is asked about in many spills, and a wrong yes can cost a millisecond on a hot tag.
-const idsPerLine = 16
-
-func (r records) with(b *buffer, ss sessions) records {
-	if b.retries.length == 0 {
-		return r
-	}
-	ids := spilledIDs{filter: tablefilter.NewBloom(b.retries.length, idsPerLine)}
-	for _, it := range b.retries.all() {
-		retry := b.retryOf(*it)
-		if !retry.ID.Dated() {
-			continue
-		}
-		ids.filter.Add(hashOfID(retry.Position, retry.ID))
-		ss.add(retry.ID)
-		ids.newest = max(ids.newest, retry.ID.Born)
-	}
-	if len(r.recent) == recentSpills {
-		r.newest, r.recent = max(r.newest, r.recent[0].newest), r.recent[1:]
-	}
-	r.recent = append(slices.Clip(r.recent), ids)
-	return r
-}
-
-// lack reports whether the tree surely has no record of a dated ID.
-func (r records) lack(p keyspace.Position, id kv.RequestID, ss sessions) bool {
-	if id.Born > r.found && ss.lack(id) {
-		return true
-	}
-	hash := hashOfID(p, id)
-	mayHave := func(ids spilledIDs) bool {
-		return id.Born <= ids.newest && !ids.filter.Lacks(hash)
-	}
-	return id.Born > r.newest && !slices.ContainsFunc(r.recent, mayHave)
-}
-
-// slotRecords is what each slot holds for one ID. Within a slot the latest record replaces the others, as it does in the
-// tree, so no answer depends on when a replica has spilled.
-type slotRecords struct {
-	records [eval.AllSlots][]byte
-	settled [eval.AllSlots]bool // A buffer has the slot's record, or has cleared the slot.
-}
-
-// best returns nil if there is no record.
-func (f *slotRecords) best() (best []byte) {
-	for _, record := range f.records {
-		if record != nil {
-			best = eval.BetterRecord(best, record)
-		}
-	}
-	return best
-}
+// MergeOwnIDs merges runs of callers' own IDs. Tend does so too. Neither that nor a collection may overlap with it.
+func (s *Store) MergeOwnIDs(ctx context.Context) error { return s.retries.Merge(ctx) }
 
 // Retry implements eval.Reader.
 func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) (record []byte, _ bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var found slotRecords
-	h, sought := s.holdings.at(table, p), Key{Table: table, Position: p, ID: id}
+	l := retries.Lookup{Table: table, Position: p, ID: id}
 	inTree := true
-	if h != nil {
+	if h := s.holdings.at(table, p); h != nil {
 		for _, b := range h.buffers {
 			if b != nil {
-				b.findRetry(p, id, &found)
+				b.findRetry(&l)
 			}
 		}
-		inTree = !(id.Dated() && h.records.lack(p, id, s.sessions)) && !s.absent.has(sought.nameIn(h), s.commits)
+		name := (&Key{Position: p, ID: id}).nameIn(h)
+		inTree = !h.spilled.LacksDated(p, id, s.sessions) &&
+			!h.spilled.StillLacks(name[0], func(spills uint64) bool { return s.absent.has(name, spills) })
 	}
 	if inTree {
-		if err := s.seeker.findRetry(s, sought, &found); err != nil {
+		if err := s.seeker.findRetry(s, &l); err != nil {
 			return nil, false, err
 		}
 	}
-	record = found.best()
+	record = l.Best()
 	return record, record != nil, nil
 }
 
-// findRetry looks for an ID's records in the tree, in the slots that are not settled.
-func (k *seeker) findRetry(s *Store, sought Key, found *slotRecords) error {
-	if sought.ID.Dated() {
-		return k.findDated(s, sought, found)
-	}
-	return k.findUndated(s, sought, found)
+func (k *seeker) findRetry(s *Store, l *retries.Lookup) error {
+	return s.retries.Find(l, &k.finder, s.filters, func(key []byte) ([]byte, bool, error) { return k.get(s, key) })
 }
 
-// findDated stops at the first record, because a dated ID is used only once.
-func (k *seeker) findDated(s *Store, sought Key, found *slotRecords) error {
-	for slot := 0; slot < eval.Slots && found.best() == nil; slot++ {
-		if found.settled[slot] {
-			continue
-		}
-		record, exists, err := k.packedRetry(s, slot, sought.Table, sought.Position, sought.ID)
-		if err != nil {
-			return err
-		}
-		if found.records[slot] = record; !exists {
-			s.vainSearches.Add(1)
-		}
-	}
-	return nil
+// retryPairs is pairs for an extent of the records of undated IDs.
+func (s *Store) retryPairs(e tree.Extent) iter.Seq2[pair, error] {
+	return pairsOf(func(visit func(key, value []byte) bool) error {
+		snapshot, unpin := s.retries.Snapshot()
+		defer unpin()
+		return errors.Join(s.retries.Walk(snapshot, e, visit), snapshot.Close())
+	})
 }
 
-// findUndated looks in every slot, because each may have a record of another use of the ID.
-func (k *seeker) findUndated(s *Store, sought Key, found *slotRecords) error {
-	var scratch [64]byte
-	key := retryKey(scratch[:0], 0, sought.Table, sought.Position, sought.ID)
-	for slot := range eval.AllSlots {
-		if key[0] = byte(retrySection(slot)); found.settled[slot] || s.filters.Lacks(key, true) {
-			continue
+// writeRetries clears the slots that some buffers have cleared, and then writes their records.
+func (s *Store) writeRetries(batch *pebble.Batch, all []frozen, size int) error {
+	spills := make([]retries.Spill, len(all))
+	for i, f := range all {
+		for slot, at := range f.clearedAt {
+			if at == 0 {
+				continue
+			}
+			for _, e := range retries.SlotExtents(slot, f.bounds) {
+				s.deleteExtent(batch, e)
+			}
 		}
-		record, exists, err := k.get(s, retrySection(slot), sought.Table, sought.Position, key[dataPrefixSize:])
-		if err != nil {
-			return err
+		spills[i] = retries.Spill{Bounds: f.bounds, Index: f.state.Index}
+		dated, undated := f.placesOfRetries()
+		for slot, places := range dated {
+			spills[i].Dated[slot] = f.retriesAt(places)
 		}
-		if found.records[slot] = record; !exists {
-			s.vainSearches.Add(1)
+		for slot, places := range undated {
+			spills[i].Undated[slot] = f.retriesAt(places)
 		}
 	}
-	return nil
+	return s.retries.Write(batch, spills, size)
 }
 
-// writeRetries gives each record of an undated ID a key of its own, and packs the others. See journal/6110.
-func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
-	for slot, at := range b.clearedAt {
-		if at > 0 {
-			s.deleteExtent(batch, extentOf(retrySection(slot), bounds))
-		}
-		if at > 0 && slot < eval.Slots {
-			s.deleteExtent(batch, extentOf(packSection(slot), bounds))
-		}
-	}
-	dated, undated := b.placesOfRetries()
-	for slot, places := range undated {
-		for retry := range b.retriesAt(places) {
-			s.key = retryKey(s.key[:0], slot, bounds.Table, retry.Position, retry.ID)
-			batch.Set(s.key, retry.Record, nil)
-		}
-	}
-	for slot, places := range dated {
-		packs := packer{store: s, batch: batch, slot: slot, table: bounds.Table}
-		for retry := range b.retriesAt(places) {
-			packs.add(retry)
-		}
-		packs.finish()
-	}
-}
-
-// placesOfRetries returns the records that each slot keeps, sorted. Those of one ID stay in the order of their entries.
+// placesOfRetries returns the records that each slot keeps, sorted. Undated ones are in order of key.
+// Those of one ID stay in the order of their entries.
 func (b *buffer) placesOfRetries() (dated [eval.Slots][]place, undated [eval.AllSlots][]place) {
 	for i, it := range b.retries.all() {
 		if !b.keeps(i) {
@@ -214,16 +118,35 @@ func (b *buffer) placesOfRetries() (dated [eval.Slots][]place, undated [eval.All
 	byRank := func(p, q place) int {
 		return cmp.Compare(uint64(p.rank)<<32|uint64(p.index), uint64(q.rank)<<32|uint64(q.index))
 	}
-	for _, slots := range [...][][]place{dated[:], undated[:]} {
-		for slot := range slots {
-			slots[slot] = sortPlaces(slots[slot], byRank)
+	byKey := func(p, q place) int {
+		if p.rank != q.rank {
+			return cmp.Compare(p.rank, q.rank)
 		}
+		var first, second [32]byte
+		idAt := func(at place, into []byte) []byte {
+			return kv.AppendRequestID(into, b.retryOf(*b.retries.at(int(at.index))).ID)
+		}
+		return cmp.Or(bytes.Compare(idAt(p, first[:0]), idAt(q, second[:0])), cmp.Compare(p.index, q.index))
+	}
+	for slot := range dated {
+		dated[slot] = sortPlaces(dated[slot], byRank)
+	}
+	for slot := range undated {
+		undated[slot] = sortPlaces(undated[slot], byKey)
 	}
 	return dated, undated
 }
 
-func (b *buffer) retriesAt(places []place) iter.Seq[eval.Retry] {
-	return func(yield func(eval.Retry) bool) {
+func (b *buffer) retriesAt(places []place) retries.Sorted {
+	return retries.Sorted{Count: len(places), All: func(yield func(eval.Retry) bool) {
 		b.inOrder(&b.retries, places)(func(it item) bool { return yield(b.retryOf(it)) })
+	}}
+}
+
+func (b *buffer) allRetries(yield func(eval.Retry) bool) {
+	for _, it := range b.retries.all() {
+		if !yield(b.retryOf(*it)) {
+			return
+		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 )
 
 // openInBulk opens a store whose every spill writes files of its own.
@@ -72,16 +73,16 @@ func TestARetryFileGoesOnceItsRecordsHaveExpiredAndNoExportNeedsIt(t *testing.T)
 func TestARangeThatGoesIdleDoesNotKeepTheRetryFilesOfOthers(t *testing.T) {
 	r := openInBulk(t, vfs.NewMem())
 	defer r.close()
-	r.maxSparse = maxSparse
+	r.retries.MaxSparse = retries.DefaultMaxSparse
 	idle, busy := r.created(1), r.created(2)
 	r.must(r.Apply([]Update{quick(idle, filling("a", edges...))}))
 	r.spillEntry(busy, filling(noise(1, 1000), edges...))
 	want := r.contents(1)
 	r.spillEntry(busy, eval.Effects{ClearSlot: true})
-	for range (maxSparse + 2) * collectEvery {
+	for range (retries.DefaultMaxSparse + 2) * retries.CollectEvery {
 		r.must(r.Tend(t.Context()))
 	}
-	if left := r.retryFiles.Sizes(); len(left) > 0 || r.contents(1) != want {
+	if left := r.retries.Files.Sizes(); len(left) > 0 || r.contents(1) != want {
 		t.Errorf("the files %v are left, or the idle range has changed", left)
 	}
 	r.expect(1, "axa", "axa", "axa", "axa", "axa", "axa")
@@ -90,7 +91,7 @@ func TestARangeThatGoesIdleDoesNotKeepTheRetryFilesOfOthers(t *testing.T) {
 func TestANodeThatIsShortOfSpaceFreesItsRetryFilesWithinSeconds(t *testing.T) {
 	r := openInBulk(t, vfs.NewMem())
 	defer r.close()
-	r.maxSparse = maxSparse
+	r.retries.MaxSparse = retries.DefaultMaxSparse
 	idle, busy := r.created(1), r.created(2)
 	r.must(r.Apply([]Update{quick(idle, filling("a", edges...))}))
 	r.spillEntry(busy, filling(noise(1, 1000), edges...)) // This file will be sparse,
@@ -254,9 +255,9 @@ func TestANewIDCostsNoReadThoughItsClientsClockIsFarBehind(t *testing.T) {
 		return nil
 	})))
 	defer r.close()
-	const behind, spills = 1000, 2 * recentSpills
+	const behind, spills = 1000, 2 * retries.RecentSpills
 	punctual, late := kv.RequestID{Born: 2 * behind}, kv.RequestID{Born: behind}
-	for r.sessions.of(late) == r.sessions.of(punctual) {
+	for r.sessions.Of(late) == r.sessions.Of(punctual) {
 		late.Session++
 	}
 	state := r.created(1)

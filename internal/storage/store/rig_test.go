@@ -14,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // A rig is a store, and the ways in which its owner uses it.
@@ -108,7 +109,7 @@ func (r rig) expect(table keyspace.TableID, want ...string) {
 func (r rig) dump() string {
 	var b bytes.Buffer
 	r.must(r.Spill())
-	for pair, err := range r.pairs(extent{[]byte{0}, []byte{0xff}}) {
+	for pair, err := range r.pairs(tree.Extent{Start: []byte{0}, End: []byte{0xff}}) {
 		r.must(err)
 		fmt.Fprintf(&b, "%x=%q\n", pair.key, pair.value)
 	}

@@ -6,9 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // A seeker looks keys up through one long-lived iterator. Pebble's Get builds a new
@@ -19,49 +20,38 @@ type seeker struct {
 	iterator *pebble.Iterator
 	search   tablefilter.Search
 	key      []byte
-	packs    [eval.Slots]*pebble.Iterator
+	finder   retries.Finder
 }
 
-func (k *seeker) get(s *Store, sec section, table keyspace.TableID, p keyspace.Position, key []byte) (value []byte, found bool, err error) {
+func (k *seeker) get(s *Store, key []byte) (value []byte, found bool, err error) {
 	if k.iterator == nil {
 		if k.iterator, err = s.db.NewIter(nil); err != nil {
-			return nil, false, classify(err)
+			return nil, false, tree.Classify(err)
 		}
 	}
-	k.key = dataKey(k.key[:0], sec, table, p, key)
-	if found = k.search.Seek(s.filters, k.iterator, k.key); found {
+	if found = k.search.Seek(s.filters, k.iterator, key); found {
 		value, err = k.iterator.ValueAndErr()
 	}
 	if err = errors.Join(err, k.iterator.Error()); err != nil {
-		return nil, false, classify(errors.Join(err, k.close()))
+		return nil, false, tree.Classify(errors.Join(err, k.close()))
 	}
 	return bytes.Clone(value), found, nil
 }
 
 func (k *seeker) row(s *Store, key Key) (eval.Row, bool, error) {
-	value, found, err := k.get(s, sectionRows, key.Table, key.Position, key.Key)
+	k.key = tree.DataKey(k.key[:0], tree.Rows, key.Table, key.Position, key.Key)
+	value, found, err := k.get(s, k.key)
 	if !found {
 		return eval.Row{}, false, err
 	}
 	row, err := eval.ParseRow(value)
-	return row, err == nil, corrupt(err)
+	return row, err == nil, tree.Corrupt(err)
 }
 
-// packsOf lends an iterator over all of a section's packs. After an outage most
-// requests are retries, and each of those is looked for in every slot.
-func (k *seeker) packsOf(db *pebble.DB, sec section) (_ *pebble.Iterator, err error) {
-	it := &k.packs[sec-sectionPacks]
-	if *it == nil {
-		*it, err = db.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(sec)}, UpperBound: []byte{byte(sec + 1)}})
-	}
-	return *it, classify(err)
-}
-
-func (k *seeker) close() (err error) {
-	for _, it := range append(k.packs[:], k.iterator) {
-		if it != nil {
-			err = errors.Join(err, it.Close())
-		}
+func (k *seeker) close() error {
+	err := k.finder.Close()
+	if k.iterator != nil {
+		err = errors.Join(err, k.iterator.Close())
 	}
 	*k = seeker{key: k.key}
 	return err

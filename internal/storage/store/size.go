@@ -7,21 +7,22 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Size estimates the bytes that a range's flushed data takes on disk.
 func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
-	for _, e := range extentsOf(bounds) {
-		size, err := s.estimateDiskUsage(e.start, e.end)
+	for _, e := range tree.ExtentsOf(bounds) {
+		size, err := s.estimateDiskUsage(e.Start, e.End)
 		var inFiles uint64
-		if err == nil && size > 0 && e.section().holdsPacks() {
-			inFiles, err = s.retryFileShare(size)
+		if err == nil {
+			inFiles, err = s.retries.Size(e, size, s.estimateDiskUsage)
 		}
 		if err == nil && size > 0 {
 			size, err = s.atMost(size, e)
 		}
 		if err != nil {
-			return 0, classify(err)
+			return 0, tree.Classify(err)
 		}
 		total += size + inFiles
 	}
@@ -41,9 +42,9 @@ func (s *Store) Lopsided(bounds keyspace.Bounds) (bool, error) {
 
 // atMost corrects the estimate for an extent with few keys. Pebble charges it for each block
 // of keys that it touches, and one block may stand for a hundred megabytes in blob files.
-func (s *Store) atMost(estimate uint64, e extent) (uint64, error) {
+func (s *Store) atMost(estimate uint64, e tree.Extent) (uint64, error) {
 	const few = 500
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.Start, UpperBound: e.End})
 	if err != nil {
 		return 0, err
 	}

@@ -7,10 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 func tableKey(i int) []byte {
-	return dataKey(nil, sectionRows, 1, 1, fmt.Appendf(nil, "key-%04d", i))
+	return tree.DataKey(nil, tree.Rows, 1, 1, fmt.Appendf(nil, "key-%04d", i))
 }
 
 // addTable flushes a table of two keys that overlaps no other. One of its values is in a blob file.

@@ -38,9 +38,7 @@ func Expendable(_ string, category vfs.DiskWriteCategory) bool {
 }
 
 // IsNoSpace reports whether an expendable file has failed for lack of blocks, inodes or quota.
-func IsNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
+func IsNoSpace(err error) bool { return retryfile.IsNoSpace(err) }
 
 // Padding returns a byte that Pebble ignores after the contents of one of its small files. It writes its options, which
 // are text, to a temporary file. Zeros end a manifest or a log, and a marker's contents are never read.

@@ -11,6 +11,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Brimful is the Fullness at which the caller must Spill before it applies more.
@@ -31,9 +33,6 @@ func (s *Store) SpillDue() bool {
 func (s *Store) Fullness() float64 {
 	return float64(s.buffered.Load()) / float64(s.bufferSize)
 }
-
-// defaultBulkSize is where files of its own begin to cost a spill less than Pebble's memtable does, for all their syncs.
-const defaultBulkSize = 2 << 20
 
 // Spill moves all the buffers into the tree together, so that they share their files.
 func (s *Store) Spill() error { return s.spillIf(func(*holding) bool { return true }) }
@@ -58,13 +57,19 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	return s.spillWith(due, s.writeFrozen)
+	return s.spillWith(due, func(all []frozen) error {
+		size := 0
+		for _, f := range all {
+			size += f.size
+		}
+		return s.writeBatch(all, s.batch, size, func(*pebble.Batch) error { return nil })
+	})
 }
 
-// spill commits a holding's buffer, with whatever also adds. It writes no file, and so needs no space on the disk. The
-// caller has s.writing.
+// spill commits a holding's buffer, with whatever also adds. It needs no space on the disk.
+// The caller has s.writing.
 func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
-	return s.spillWith([]*holding{h}, func(all []frozen) error { return s.writeBatch(all, batch, also) })
+	return s.spillWith([]*holding{h}, func(all []frozen) error { return s.writeBatch(all, batch, 0, also) })
 }
 
 // frozen is a buffer that is on its way to the tree.
@@ -100,33 +105,20 @@ func (s *Store) spillWith(due []*holding, write func([]frozen) error) error {
 	return nil
 }
 
-// writeFrozen puts buffers in the tree in the way that costs least.
-func (s *Store) writeFrozen(all []frozen) error {
-	size := 0
-	for _, f := range all {
-		size += f.size
-	}
-	if size >= s.bulkSize && s.guard.hasRoom(uint64(size)) {
-		s.filing = s.retryFiles.NewWriter()
-		err := s.writeBatch(all, s.batch, func(*pebble.Batch) error { return s.filing.Finish() })
-		if s.filing = nil; !IsNoSpace(err) {
-			return err
-		}
-	}
-	return s.writeBatch(all, s.batch, func(*pebble.Batch) error { return nil })
-}
-
-func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.Batch) error) error {
+// writeBatch takes the size by which retries.Keeper.Write decides where to put packs.
+func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, size int, also func(*pebble.Batch) error) error {
 	defer batch.Reset()
+	defer s.retries.DropEdit()
 	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
 	for _, f := range all {
-		s.spilled, s.packs = f.state.Index, 0
 		writeApplied(batch, &f.state)
 		s.writeChanges(batch, f.bounds.Table, f.buffer)
 		s.writeKept(batch, f.bounds, f.buffer)
-		s.writeRetries(batch, f.bounds, f.buffer)
 		s.writeBacklog(batch, f.holding, f.bounds, f.buffer)
 		s.writeDeleteLog(batch, f.bounds, &f.deletes)
+	}
+	if err := s.writeRetries(batch, all, size); err != nil {
+		return err
 	}
 	if err := also(batch); err != nil {
 		return err
@@ -135,22 +127,22 @@ func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, also func(*pebble.
 }
 
 // deleteExtent adds a range deletion to a batch, and counts it for flushRangeDeletions.
-func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
-	batch.DeleteRange(e.start, e.end, nil)
+func (s *Store) deleteExtent(batch *pebble.Batch, e tree.Extent) {
+	batch.DeleteRange(e.Start, e.End, nil)
 	s.rangeDeletions.Add(1)
 	s.deletes = true
-	if e.section().holdsPacks() {
-		s.packsDeleted.Store(true)
-	}
+	s.retries.NoteDeleted(e)
 }
 
 // commit and ingest are the only ways in which rows and records may enter the tree. The caller has s.writing.
 func (s *Store) commit(batch *pebble.Batch) error {
+	edit := s.retries.TakeEdit()
+	edit.Write(func(k, v []byte) error { return batch.Set(k, v, nil) }, func(k []byte) error { return batch.Delete(k, nil) })
 	size := int64(batch.Len())
 	s.inMemtables.Add(size)
 	hashes, sections, err := filterHashes(batch)
 	if err == nil {
-		err = classify(batch.Commit(pebble.NoSync))
+		err = tree.Classify(batch.Commit(pebble.NoSync))
 	}
 	s.garbage.written.Add(size)
 	if s.deletes {
@@ -159,14 +151,20 @@ func (s *Store) commit(batch *pebble.Batch) error {
 	}
 	s.yield(BatchCommitted)
 	s.filters.Add(hashes, sections)
+	if err == nil {
+		edit.Publish()
+	}
 	return errors.Join(err, s.changed())
 }
 
 // ingest adds table files, all or none. They are durable at once.
-func (s *Store) ingest(paths []string, added Point) error {
+func (s *Store) ingest(paths []string, edit retries.Edit) error {
 	err := s.db.Ingest(context.Background(), paths)
-	s.yield(added)
-	return errors.Join(classify(errors.Join(err, s.filters.Refresh())), s.changed())
+	s.yield(SnapshotAdded)
+	if err == nil {
+		edit.Publish()
+	}
+	return errors.Join(tree.Classify(errors.Join(err, s.filters.Refresh())), s.changed())
 }
 
 // release brings the cache up to date while the buffers still hide it, and then lets them go.
@@ -197,7 +195,7 @@ func (s *Store) updateCache(f frozen) {
 }
 
 func (s *Store) releaseBuffer(h *holding, b *buffer) {
-	records := h.records.with(b, s.sessions)
+	spilled := h.spilled.With(b.retries.length, b.allRetries, s.sessions)
 	h.backlogStart = b.backlogStartAfter(h.backlogStart)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -205,7 +203,7 @@ func (s *Store) releaseBuffer(h *holding, b *buffer) {
 		panic(fmt.Sprintf("store: range %d lost track of its write buffer during a flush", h.id))
 	}
 	h.buffers[spilling] = nil
-	h.records = records
+	h.spilled = spilled
 	s.buffered.Add(-int64(b.size))
 }
 
@@ -223,7 +221,7 @@ func (s *Store) writeChanges(batch *pebble.Batch, table keyspace.TableID, b *buf
 }
 
 func (s *Store) writeChange(batch *pebble.Batch, table keyspace.TableID, c *eval.Change) {
-	s.key = dataKey(s.key[:0], sectionRows, table, c.Position, c.Key)
+	s.key = tree.DataKey(s.key[:0], tree.Rows, table, c.Position, c.Key)
 	if c.Deleted {
 		batch.Delete(s.key, nil)
 		s.deletes = true
@@ -232,10 +230,10 @@ func (s *Store) writeChange(batch *pebble.Batch, table keyspace.TableID, c *eval
 		batch.Set(s.key, s.value, nil)
 	}
 	if changefeed.IsHeadKey(c.Position, c.Key) {
-		s.key[0] = byte(sectionFeedHeads)
+		s.key[0] = byte(tree.FeedHeads)
 		batch.Set(s.key, nil, nil)
 	}
-	s.key[0] = byte(sectionExpiries)
+	s.key[0] = byte(tree.Expiries)
 	if c.Row.Expires != 0 {
 		s.value = codec.AppendInt(s.value[:0], c.Row.Expires)
 		batch.Set(s.key, s.value, nil)

@@ -4,7 +4,7 @@
 // Pebble's own log is off, because the Raft log already holds every update.
 // Updates gather in a buffer for each replica, and are spilled into the tree in
 // sorted batches. After a crash each replica has a prefix of its updates, with its
-// applied index, and no update is there without every change of shape before it.
+// applied index, and no update is there without every earlier change of shape of its keys.
 // The rest is replayed.
 package store
 
@@ -28,13 +28,14 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
-	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
 	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 var (
 	// ErrCorrupt marks an error after which the store's files cannot be trusted.
-	ErrCorrupt = errors.New("the store is corrupt")
+	ErrCorrupt = tree.ErrCorrupt
 
 	// ErrFormat marks sound files that this build cannot read.
 	ErrFormat = errors.New("the store is in a format that this version does not know")
@@ -50,7 +51,7 @@ type Options struct {
 	CacheSize    int64
 	MemTableSize uint64
 	BufferSize   int // Zero for half a memtable.
-	BulkSize     int // Spills of so many bytes write files of their own. Zero for defaultBulkSize. It is for tests.
+	BulkSize     int // Spills of so many bytes write files of their own. Zero for the default. It is for tests.
 	FetchMemory  int // Zero for DefaultFetchMemory.
 	MaxOpenFiles int
 	ReadOnly     bool
@@ -75,6 +76,9 @@ type Options struct {
 func (o Options) rowCacheMemory() int64 { return o.CacheSize / 5 }
 func (o Options) filterMemory() int64   { return o.CacheSize / 5 }
 
+// The rest of MaxOpenFiles is for Pebble.
+func (o Options) openRetryFiles() int { return cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles) / 4 }
+
 // A Store is safe for concurrent use, but calls to Apply must not overlap.
 type Store struct {
 	db        *pebble.DB
@@ -88,17 +92,10 @@ type Store struct {
 	batch   *pebble.Batch // Kept for its memory.
 	key     []byte        // Scratch.
 	value   []byte
-	filing  *retryfile.Writer // Where the packs of the spill under way go, or nil for the batch.
-	spilled uint64            // The index of the last entry in the batch,
-	packs   uint64            // and how many packs it has.
-	deletes bool              // Whether it deletes anything.
-	broken  error             // Once a spill has failed, the tree has a gap.
+	deletes bool  // Whether it deletes anything.
+	broken  error // Once a spill has failed, the tree has a gap.
 
-	bulkSize     int
-	retryFiles   *retryfile.Folder
-	packsDeleted atomic.Bool              // Since the last collection began.
-	sparse       map[retryfile.Number]int // For how many collections each file has been so.
-	maxSparse    int
+	retries *retries.Keeper
 
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
@@ -117,8 +114,8 @@ type Store struct {
 	bufferSize int
 	spillSize  int
 	cache      rowCache
-	sessions   sessions
-	absent     absences
+	sessions   retries.Sessions
+	absent     *absences
 
 	mu       sync.Mutex // The event loop waits for this, so nothing may hold it for long.
 	holdings holdings
@@ -161,14 +158,10 @@ func Open(o Options) (*Store, error) {
 	s.writing = cmp.Or[Interleaver](o.Interleaver, new(goroutines))
 	s.bufferSize = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2))
 	s.spillSize = min(s.bufferSize, s.bufferSize/4+4<<20+rand.N(24<<20))
-	s.bulkSize, s.maxSparse = defaultBulkSize, maxSparse
-	if o.BulkSize > 0 {
-		s.bulkSize, s.maxSparse = o.BulkSize, 0 // A test is too short to wait.
-	}
-	s.packsDeleted.Store(true)
 	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
 	s.cache = newRowCache(o.rowCacheMemory())
-	s.sessions = make(sessions, 1+o.CacheSize/256/8)
+	s.absent = new(absences)
+	s.sessions = make(retries.Sessions, 1+o.CacheSize/256/8)
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err
@@ -182,7 +175,7 @@ func Open(o Options) (*Store, error) {
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
 	s.filters, err = openFilters(s.db, o)
 	if err == nil {
-		s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"))
+		s.retries, err = s.openRetries(o)
 	}
 	if err := errors.Join(err, checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -215,7 +208,7 @@ func pebbleOptions(o Options) *pebble.Options {
 	jobEnded := func(err error) {
 		if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
 			fs.jobFailed.Store(true)
-			o.Failed(classify(err))
+			o.Failed(tree.Classify(err))
 		}
 	}
 	options := &pebble.Options{
@@ -235,10 +228,10 @@ func pebbleOptions(o Options) *pebble.Options {
 			BackgroundError:      jobEnded,
 			BlobFileRewriteEnd:   func(info pebble.BlobFileRewriteInfo) { jobEnded(info.Err) }, // It is no BackgroundError.
 			BlobFileRewriteBegin: fs.noteRewrite,
-			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(tree.Corrupt(info.Details)) },
 		},
 	}
-	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles))
+	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles)-o.openRetryFiles())
 	options.Experimental.LevelMultiplier = 5
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	// A new key must pass a dozen filters. Only one is of the last level, which has most of the keys.
@@ -276,9 +269,9 @@ func limitOpenFiles(options *pebble.Options, limit int) {
 // undated ID then also asks only the filters of tables that have such IDs.
 func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 	switch {
-	case len(start) == 0 || section(start[0]) < sectionRetries:
-		return policy, []byte{byte(sectionRetries)}, nil
-	case section(start[0]) < sectionBacklog:
+	case len(start) == 0 || tree.Section(start[0]) < tree.Retries:
+		return policy, []byte{byte(tree.Retries)}, nil
+	case tree.Section(start[0]) < tree.Backlog:
 		return policy, []byte{start[0] + 1}, nil
 	}
 	// Pebble sees no gain in compacting away keys whose values are elsewhere, and a backlog would stay on the disk.
@@ -290,6 +283,9 @@ func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 func (s *Store) Close() error {
 	if s.guard != nil {
 		s.guard.closing.Store(true)
+	}
+	if s.retries != nil {
+		s.retries.Files.Close()
 	}
 	return errors.Join(s.changed(), s.db.Close())
 }
@@ -317,13 +313,15 @@ func (s *Store) flushMemtable() error {
 	if err := s.awaitReusableMemtable(); err != nil {
 		return err
 	}
+	ended := s.retries.BeginFlush()
 	flushed, err := s.filters.Flush()
 	if err != nil {
-		return classify(err)
+		return tree.Classify(err)
 	}
 	<-flushed
+	ended()
 	s.yield(MemtableFlushed)
-	return classify(s.filters.Refresh())
+	return tree.Classify(s.filters.Refresh())
 }
 
 // startFlush begins a flush, unless one is under way. A second would take a third memtable; see awaitReusableMemtable.
@@ -332,7 +330,7 @@ func (s *Store) startFlush() (err error) {
 		s.rangeDeletions.Store(0)
 		_, err = s.filters.Flush()
 	}
-	return classify(err)
+	return tree.Classify(err)
 }
 
 // awaitReusableMemtable waits for the end of the flush that Pebble is running, if there is one.
@@ -375,7 +373,7 @@ func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) 
 	if err := s.Spill(); err != nil {
 		return nil, nil, err
 	}
-	for pair, err := range s.pairs(extent{[]byte{byte(sectionRange)}, []byte{byte(sectionRange + 1)}}) {
+	for pair, err := range s.pairs(tree.Extent{Start: []byte{byte(tree.Range)}, End: []byte{byte(tree.Range + 1)}}) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -394,28 +392,28 @@ func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) 
 
 // Whole reports whether MarkWhole has ever been called on these files.
 func (s *Store) Whole() (bool, error) {
-	_, found, err := get(s.db, []byte{byte(sectionWhole)})
+	_, found, err := tree.Get(s.db, []byte{byte(tree.Whole)})
 	return found, err
 }
 
 // MarkWhole records that the store has, at one time, held every replica that
 // belonged in it. That sets it apart from one that has replaced a lost disk.
 func (s *Store) MarkWhole() error {
-	if err := s.db.Set([]byte{byte(sectionWhole)}, nil, pebble.NoSync); err != nil {
-		return classify(err)
+	if err := s.db.Set([]byte{byte(tree.Whole)}, nil, pebble.NoSync); err != nil {
+		return tree.Classify(err)
 	}
 	return s.Flush()
 }
 
 func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err error) {
-	described, found, err := get(r, rangeKey(sectionRange, id))
+	described, found, err := tree.Get(r, tree.RangeKey(tree.Range, id))
 	if !found {
 		return state, false, err
 	}
 	if err := json.Unmarshal(described, &state.Range); err != nil {
-		return state, false, corrupt(err)
+		return state, false, tree.Corrupt(err)
 	}
-	applied, found, err := get(r, rangeKey(sectionApplied, id))
+	applied, found, err := tree.Get(r, tree.RangeKey(tree.Applied, id))
 	if !found {
 		return state, false, err
 	}
@@ -425,7 +423,7 @@ func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err er
 		fields.Uint()
 		fields.Bytes()
 	}
-	return state, true, corrupt(fields.Finish())
+	return state, true, tree.Corrupt(fields.Finish())
 }
 
 func encodeApplied(state *State) []byte {

@@ -19,6 +19,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Disks and snapshots hold these bytes.
@@ -47,7 +48,7 @@ func TestAnAppliedStateThatNamesPastLeadersIsRead(t *testing.T) {
 	state := State{Range: cell.NewRange(2, keyspace.Whole(3), []cell.NodeID{1}), Term: 1}
 	r.apply(&state, filling("v", 0xff))
 	const stored = "\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x01\babcdefgh"
-	if err := errors.Join(r.Flush(), r.db.Set(rangeKey(sectionApplied, 2), []byte(stored), pebble.NoSync)); err != nil {
+	if err := errors.Join(r.Flush(), r.db.Set(tree.RangeKey(tree.Applied, 2), []byte(stored), pebble.NoSync)); err != nil {
 		t.Fatal(err)
 	}
 	if got, held, err := readState(r.db, 2); err != nil || !held || got.Index != 1 || got.Term != 1 {

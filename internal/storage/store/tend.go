@@ -5,13 +5,14 @@ import (
 	"errors"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // Tend does the chores that nothing waits for. It may take seconds. Call it about once a second, from one goroutine.
 func (s *Store) Tend(ctx context.Context) error {
 	s.tended++
 	return errors.Join(
-		s.tendFilters(ctx), s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.tendRetryFiles(ctx), s.dropSeekers(),
+		s.tendFilters(ctx), s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.retries.Tend(ctx), s.dropSeekers(),
 	)
 }
 
@@ -95,9 +96,9 @@ func (s *Store) compactErased(ctx context.Context) error {
 
 // Compact has Pebble rewrite its files within some bounds, which frees the space of what has been deleted there.
 func (s *Store) Compact(ctx context.Context, bounds keyspace.Bounds) error {
-	for _, e := range extentsOf(bounds) {
-		if err := s.db.Compact(ctx, e.start, e.end, false); err != nil {
-			return classify(err)
+	for _, e := range tree.ExtentsOf(bounds) {
+		if err := s.db.Compact(ctx, e.Start, e.End, false); err != nil {
+			return tree.Classify(err)
 		}
 		s.yield(PartCompacted)
 	}

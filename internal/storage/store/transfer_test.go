@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 func TestACopyEqualsItsSource(t *testing.T) {
@@ -91,7 +92,7 @@ func TestInstallIsOneStepWheneverThePowerGoes(t *testing.T) {
 func pairOf(key []byte) []byte { return codec.AppendBytes(codec.AppendBytes(nil, key), "v") }
 
 func rowAt(table keyspace.TableID, p keyspace.Position) []byte {
-	return pairOf(dataKey(nil, sectionRows, table, p, []byte("k")))
+	return pairOf(tree.DataKey(nil, tree.Rows, table, p, []byte("k")))
 }
 
 var importBounds = keyspace.Bounds{Table: 1, First: 10, Last: 20}
@@ -120,8 +121,8 @@ func TestABadImportChangesNothing(t *testing.T) {
 		"before the bounds":  rowAt(1, 9),
 		"after the bounds":   slices.Concat(rowAt(1, 20), rowAt(1, 21)),
 		"another table":      rowAt(2, 15),
-		"a replica's state":  pairOf(append(rangeKey(sectionApplied, 7), "padding"...)),
-		"an unknown section": pairOf(dataKey(nil, retrySection(eval.AllSlots), 1, 15, []byte("k"))),
+		"a replica's state":  pairOf(append(tree.RangeKey(tree.Applied, 7), "padding"...)),
+		"an unknown section": pairOf(tree.DataKey(nil, tree.RetrySection(eval.AllSlots), 1, 15, []byte("k"))),
 		"out of order":       slices.Concat(rowAt(1, 12), rowAt(1, 11)),
 		"repeated":           slices.Concat(rowAt(1, 12), rowAt(1, 12)),
 		"cut short":          rowAt(1, 12)[:10],
@@ -136,7 +137,7 @@ func TestABadImportChangesNothing(t *testing.T) {
 }
 
 func FuzzImport(f *testing.F) {
-	f.Add(slices.Concat(rowAt(1, 10), rowAt(1, 20), pairOf(retryKey(nil, 1, 1, 15, requestID))))
+	f.Add(slices.Concat(rowAt(1, 10), rowAt(1, 20), pairOf(tree.RetryKey(nil, 1, 1, 15, requestID))))
 	f.Add(rowAt(1, 21))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		r := open(t, vfs.NewMem())
@@ -201,7 +202,7 @@ func TestALargeRangeIsCopiedInLittleMemory(t *testing.T) {
 	for p := range keyspace.Position(rows) {
 		value := make([]byte, valueSize)
 		random.Read(value)
-		chunk := codec.AppendBytes(codec.AppendBytes(nil, dataKey(nil, sectionRows, 1, p, []byte("k"))), value)
+		chunk := codec.AppendBytes(codec.AppendBytes(nil, tree.DataKey(nil, tree.Rows, 1, p, []byte("k"))), value)
 		digest.Write(chunk)
 		r.must(im.Add(chunk))
 	}

@@ -14,13 +14,15 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/store/retries"
+	"github.com/cellstone/cellstone/internal/storage/store/tree"
 )
 
 // undatedRecord puts a third of the records on one tag, and the rest in four stripes.
 func undatedRecord(n int) eval.Retry {
 	position := keyspace.PositionOf(orderKey(n)) >> 10
 	if n%3 == 0 {
-		position = stripeMask / 2
+		position = retries.StripeMask / 2
 	}
 	return eval.Retry{Position: position, ID: orderID(n), Record: orderKey(n)}
 }
@@ -95,6 +97,10 @@ func TestANewUndatedIDTakesFewReadsWithAnyMemory(t *testing.T) {
 	if reads.Store(0); r.countUndated(1<<20, 1) > 0 || reads.Load() > 0 {
 		t.Errorf("a new ID that had been read ahead took %d reads, or was found", reads.Load())
 	}
+	r.spillEntry(state, turnTo(eval.Slots, undatedRecords(1<<21, 1)))
+	if reads.Store(0); r.countUndated(1<<20, 1) > 0 || reads.Load() > 0 {
+		t.Errorf("after a spill of another ID it took %d reads, or was found", reads.Load())
+	}
 }
 
 func TestEachSlotHasTablesOfItsOwnAndIsClearedAlone(t *testing.T) {
@@ -111,8 +117,8 @@ func TestEachSlotHasTablesOfItsOwnAndIsClearedAlone(t *testing.T) {
 	levels, err := r.db.SSTables()
 	r.must(err)
 	for _, table := range slices.Concat(levels...) {
-		first, last := section(table.Smallest.UserKey[0]), section(table.Largest.UserKey[0])
-		if first != last && (first.holdsRetries() || last.holdsRetries()) {
+		first, last := tree.Section(table.Smallest.UserKey[0]), tree.Section(table.Largest.UserKey[0])
+		if first != last && (first.HoldsRetries() || last.HoldsRetries()) {
 			t.Errorf("a table reaches from section %x to %x", first, last)
 		}
 	}
@@ -122,7 +128,7 @@ func TestEachSlotHasTablesOfItsOwnAndIsClearedAlone(t *testing.T) {
 			t.Errorf("once slot %d is cleared, %d records are left, and not %d", slot, found, want)
 		}
 	}
-	if entries := strings.Count(r.dump(), fmt.Sprintf("\n%02x", sectionBacklog)); entries != eval.AllSlots {
+	if entries := strings.Count(r.dump(), fmt.Sprintf("\n%02x", tree.Backlog)); entries != eval.AllSlots {
 		t.Errorf("the backlog is left with %d entries", entries)
 	}
 }
@@ -151,7 +157,7 @@ func TestALaterRecordReplacesOneThatASnapshotBrought(t *testing.T) {
 
 func TestUndatedRecordsSurviveASplitWithinAStripe(t *testing.T) {
 	const count = 900
-	for _, at := range []keyspace.Position{stripeMask / 2, stripeMask/2 + 1} {
+	for _, at := range []keyspace.Position{retries.StripeMask / 2, retries.StripeMask/2 + 1} {
 		r := openInBulk(t, vfs.NewMem())
 		defer r.close()
 		state := r.created(1)

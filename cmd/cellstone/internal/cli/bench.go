@@ -43,6 +43,7 @@ order and item back. Each run writes new keys, and leaves them in the table.
 It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 		Example: `  cellstone bench checkout --rate 20000 --duration 10s
   cellstone bench checkout --mode blocking --rate 20000 --duration 10s --timeline
+  cellstone bench checkout --ids own --processes 4 --rate 200000
   cellstone bench checkout --find-max
   cellstone bench checkout --clients 2000
   cellstone bench checkout --hot --rate 100000
@@ -54,6 +55,7 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "`writes` a second that this copy offers, with as many reads")
 	flags.StringVar((*string)(&cfg.Mode), "mode", string(cfg.Mode),
 		"blocking (one client, a goroutine and a deadline for each call, as in an application server) or async")
+	flags.StringVar((*string)(&cfg.IDs), "ids", "", "the `kind` of request ids: dated, from the client, or the caller's own (default: own in blocking mode, and otherwise dated)")
 	flags.DurationVar(&cfg.Deadline, "deadline", cfg.Deadline, "the deadline of each call in blocking mode")
 	flags.IntVar(&cfg.Retries, "retries", cfg.Retries, "how many `times` a failed call is repeated in blocking mode")
 	flags.BoolVar(&cfg.FindMax, "find-max", false, "search for the highest rate that can be held")
@@ -63,11 +65,15 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 	flags.IntVar(&cfg.Copies, "copies", 1, "how many copies run together against the same items")
 	flags.Float64Var(&cfg.WaitRemote, "wait-remote", cfg.WaitRemote, "`share` of orders that wait for the standby")
 	flags.Float64Var(&cfg.RemoteReads, "remote-reads", cfg.RemoteReads, "`share` of orders that are looked for at the standby, to sample its lag")
+	processes := flags.Int("processes", 1, "divide the rate among this many processes, and merge their results")
 	table := flags.String("table", cell.DefaultTable, "the table to write to")
 	var out benchOutput
 	out.addFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("rate", "find-max")
 	cmd.MarkFlagsMutuallyExclusive("rate", "start-rate")
+	for _, name := range []string{"copy", "copies", "find-max", "ramp", "clients"} {
+		cmd.MarkFlagsMutuallyExclusive("processes", name)
+	}
 	carts := addCartsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		switch err := carts.complete(flags, cfg); {
@@ -77,6 +83,9 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 			return cannot("run the benchmark", benchFailure(a.benchCarts(cmd.Context(), carts, out.file)))
 		case flags.Changed("rate") && flags.Changed("clients"):
 			return badUsage("give --rate or --clients, but not both")
+		case *processes != 1:
+			load := loadProcesses{count: *processes, flags: flags, token: a.token, progress: a.stderr}
+			return cannot("run the benchmark", benchFailure(a.benchInProcesses(cmd.Context(), load, cfg, out)))
 		}
 		if cfg.FindMax || flags.Changed("start-rate") && cfg.Ramp > 0 {
 			cfg.Rate = *startRate
@@ -111,6 +120,22 @@ func (a *app) benchCheckout(ctx context.Context, cfg checkout.Config, table stri
 		return err
 	}
 	return cannot("hold any rate", fail(exitFailed, "not_held", "at the last one tried, %s", result.NotHeld))
+}
+
+func (a *app) benchInProcesses(ctx context.Context, load loadProcesses, cfg checkout.Config, out benchOutput) error {
+	if err := checkWritable(out.file); err != nil {
+		return err
+	}
+	folder, err := os.MkdirTemp("", "cellstone-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(folder)
+	files, err := load.run(ctx, cfg, folder)
+	if err != nil {
+		return err
+	}
+	return a.benchMerge(files, out)
 }
 
 func (a *app) dialTarget(ctx context.Context, table string) (*celltarget.Target, error) {

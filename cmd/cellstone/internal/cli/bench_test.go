@@ -16,6 +16,9 @@ func TestBadBenchmarks(t *testing.T) {
 	for line, want := range map[string]string{
 		"checkout --rate=10 --find-max":                 "find-max",
 		"checkout --rate=0":                             "rate",
+		"checkout --ids=mine":                           "dated or own",
+		"checkout --processes=0":                        "between 1 and",
+		"checkout --processes=2 --find-max":             "processes",
 		"checkout --run={x}":                            "name",
 		"checkout --copies=2":                           "run name",
 		"checkout --copies=2 --run=x":                   "--out",

@@ -38,7 +38,7 @@ func addCartsFlags(cmd *cobra.Command) *cartsBench {
 	flags.BoolVar(&b.DeepStock, "deep-stock", false, "with --carts, choose only among the 2% of items that have 50 units or more")
 	flags.IntVar(&b.Lines, "lines", 0, "with --carts, the lines in each (default: 1 to 5)")
 	for _, name := range []string{
-		"mode", "retries", "find-max", "start-rate", "remote-reads", "table", "timeline",
+		"mode", "ids", "processes", "retries", "find-max", "start-rate", "remote-reads", "table", "timeline",
 		"probe", "p99-limit", "ramp", "depth", "preload", "preload-size", "uniform", "max-backlog",
 	} {
 		cmd.MarkFlagsMutuallyExclusive("carts", name)

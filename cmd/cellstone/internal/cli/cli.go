@@ -91,7 +91,7 @@ not be written, though the command may have taken effect.`,
 	section(root, "Keys", a.getCommand(), a.putCommand(), a.addCommand(), a.deleteCommand(), a.scanCommand(), a.txnCommand(), a.locateCommand(),
 		a.exportCommand(), a.importCommand(), a.changesCommand())
 	section(root, "Carts", a.cartCommand(), a.stockCommand())
-	section(root, "Jobs", a.jobCommand(), a.secretCommand())
+	section(root, "Jobs", a.jobCommand(), a.poolCommand(), a.quotaCommand(), a.secretCommand())
 	section(root, "Operating a fleet", a.deployCommand(), a.statusCommand(), a.spansCommand(), a.rangesCommand(), a.endpointsCommand(),
 		a.tableCommand(), a.inventoryCommand(), a.nodeCommand(), a.cellCommand(), a.loanCommand(), a.backupCommand(), a.maintenanceCommand(), a.upgradeCommand())
 	section(root, "Security", a.initCommand(), a.tokenCommand(), a.eventsCommand())

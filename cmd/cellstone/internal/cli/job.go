@@ -22,7 +22,8 @@ import (
 func (a *app) jobCommand() *cobra.Command {
 	return noun("job", "Run batch jobs and services",
 		a.runJobCommand(), a.jobStatusCommand(), a.listJobsCommand(), a.logsCommand(),
-		a.waitJobCommand(), a.stopJobCommand(), a.scaleJobCommand(), a.lookupCommand())
+		a.waitJobCommand(), a.stopJobCommand(), a.scaleJobCommand(), a.lookupCommand(),
+		promoteJobCommand(a), rollBackJobCommand(a), jobHistoryCommand(a))
 }
 
 // askJobs makes a call that is safe to repeat until it has a definite answer, or
@@ -86,6 +87,7 @@ runs it once more. A changed service is updated, a few tasks at a time.`,
 // addSpecFlags returns a function that completes spec once the flags are parsed.
 func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.StringVar(&spec.Name, "name", "", "the job's name")
+	flags.StringVar(&spec.Team, "team", "", "the team whose job it is (default: your token's, if it has just one)")
 	flags.StringVar(&spec.Image, "image", "", "run in this image: a registry's `reference`, or oci:FOLDER for an OCI layout on the nodes")
 	flags.StringVar(&spec.ImageLogin, "image-login", "", "the `secret` that holds USER:PASSWORD for the registry")
 	flags.StringArrayVar((*[]string)(&spec.Args), "arg", nil, "pass this `argument` to the image's entry point, in place of its own; repeat the flag for more")
@@ -94,6 +96,7 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.Var(&spec.CPU, "cpu", "set this aside for each task, and hold it to that")
 	flags.Var(&spec.Memory, "memory", "set this aside for each task, and hold it to that")
 	flags.IntVar(&spec.Priority, "priority", spec.Priority, "from 0 to 100; the higher starts first")
+	flags.BoolVar(&spec.Preemptible, "preemptible", false, "use idle room in any pool that is open, and give way to checkout and to higher priorities")
 	flags.IntVar(&spec.Retries, "retries", spec.Retries, "how often each task may fail and be run again")
 	flags.StringVar(&spec.Region, "region", "", "run only in this region")
 	flags.Func("env", "set one variable, as `NAME=value`; repeat the flag for more", func(text string) error {
@@ -111,6 +114,11 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.DurationVar((*time.Duration)(&spec.Grace), "grace", time.Duration(spec.Grace), "from SIGTERM to SIGKILL")
 	service := flags.Bool("service", false, "keep --count copies running until the job is stopped")
 	spread := flags.StringSlice("spread", nil, "spread the tasks evenly over domains, cells or both")
+	var schedule job.Schedule
+	flags.StringVar(&schedule.Cron, "schedule", "", "run it at the times of this `cron` expression, until it is stopped")
+	flags.StringVar(&schedule.Zone, "zone", "", "the time `zone` of --schedule (default: UTC)")
+	flags.StringSliceVar((*[]string)(&spec.After), "after", nil, "start only once these `jobs` have succeeded")
+	flags.DurationVar((*time.Duration)(&spec.TimeLimit), "time-limit", 0, "fail the job if it has not ended after so long")
 	var tables job.TableAccess
 	flags.StringSliceVar((*[]string)(&tables.Read), "read", nil,
 		"let the tasks read these `tables` (without --read or --write, they have your token's rights)")
@@ -122,6 +130,9 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 		if folder, isLayout := strings.CutPrefix(spec.Image, image.LayoutScheme); isLayout {
 			folder, _ = filepath.Abs(folder)
 			spec.Image = image.LayoutScheme + folder
+		}
+		if schedule != (job.Schedule{}) {
+			spec.Schedule = &schedule
 		}
 		if *service {
 			spec.Kind = job.Service
@@ -171,11 +182,11 @@ func (a *app) runJob(ctx context.Context, req adminapi.SubmitRequest, wait bool)
 		return err
 	}
 	if accepted.ScaledTo != nil {
-		a.progress(fmt.Sprintf("The file's count has not changed, so the job keeps the %s that `job scale` set.", count(*accepted.ScaledTo, "task")))
+		a.progress(fmt.Sprintf("The file's count has not changed, so the job keeps the %s that it was scaled to.", count(*accepted.ScaledTo, "task")))
 	}
 	if wait {
 		a.progress(describeAcceptance(accepted))
-		return afterChange("the job is accepted", a.waitForJob(ctx, accepted.Name))
+		return afterChange("the job is accepted", a.waitForJob(ctx, accepted.Name, true))
 	}
 	return a.say(accepted, "%s", describeAcceptance(accepted))
 }

@@ -51,6 +51,9 @@ func (a *app) jobStatus(ctx context.Context, name string, whole bool) (adminapi.
 
 func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 	fmt.Fprintln(w, jobHeadline(s))
+	if s.Team != "" {
+		fmt.Fprintf(w, "It belongs to team %s.\n", s.Team)
+	}
 	if s.Submitter != "" {
 		rights := cmp.Or(strings.Join(s.Tables.Roles(), ", "), "no access to tables")
 		fmt.Fprintf(w, "It was submitted with the token %s, and its tasks have %s.\n", s.Submitter, rights)
@@ -77,13 +80,29 @@ func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 }
 
 func jobHeadline(s adminapi.JobStatus) string {
-	line := fmt.Sprintf("Job %s (%s, pool %s): %s. %s.", s.Name, s.Kind, s.Pool, s.State, describeCounts(s.JobSummary))
+	line := fmt.Sprintf("Job %s (%s, pool %s): %s. %s.", s.Name, s.Kind, describePool(s.JobSummary), s.State, describeCounts(s.JobSummary))
+	if s.Counts.Preemptions > 0 {
+		line += fmt.Sprintf(" Its tasks have given way %s.", count(s.Counts.Preemptions, "time"))
+	}
+	if !s.NextRun.IsZero() {
+		line += fmt.Sprintf(" Its next run is at %s.", s.NextRun.Format(time.RFC3339))
+	}
+	if s.RolledBackBy != "" {
+		line += fmt.Sprintf("\nThe last update was rolled back by %s.", s.RolledBackBy)
+	}
 	for _, reason := range []string{s.RolledBack, s.Reason} {
 		if reason != "" {
 			line += "\n" + sentence(reason)
 		}
 	}
 	return line
+}
+
+func describePool(s adminapi.JobSummary) string {
+	if s.Preemptible {
+		return s.Pool + " (preemptible)"
+	}
+	return s.Pool
 }
 
 func describeCounts(s adminapi.JobSummary) string {
@@ -126,8 +145,8 @@ func (a *app) listJobsCommand() *cobra.Command {
 		all.Jobs = list(all.Jobs)
 		a.warnOfSilence(all.Silent)
 		return a.print(all, func(w io.Writer) {
-			columns(w, "JOB KIND POOL STATE HOME TASKS", all.Jobs, func(s adminapi.JobSummary) []any {
-				return []any{s.Name, s.Kind, s.Pool, s.State, cmp.Or(s.Home, "unknown"), describeCounts(s)}
+			columns(w, "JOB TEAM KIND POOL STATE HOME TASKS", all.Jobs, func(s adminapi.JobSummary) []any {
+				return []any{s.Name, cmp.Or(s.Team, "-"), s.Kind, describePool(s), s.State, cmp.Or(s.Home, "unknown"), describeCounts(s)}
 			})
 		})
 	}
@@ -186,20 +205,23 @@ func (a *app) waitJobCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "wait NAME", Short: "Wait until a batch job has ended, or a service is up to date and healthy", Args: cobra.ExactArgs(1),
 		Long: `Wait until a batch job has ended, or a service is up to date and all its tasks are healthy.
+It also returns once an update's canaries are healthy, and wait to be promoted.
 
-It exits 1 if the job failed or was stopped, or if its update was rolled back.
+It exits 1 if the job failed or was stopped, or if its update was rolled back for failing.
 It exits 4 if --timeout passes first. By default it waits for ever.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return cannot("wait for job "+brief(args[0]), a.waitForJob(cmd.Context(), args[0]))
+			return cannot("wait for job "+brief(args[0]), a.waitForJob(cmd.Context(), args[0], false))
 		},
 	}
 }
 
-func (a *app) waitForJob(ctx context.Context, name string) error {
+// waitForJob fails an update of the caller's own if somebody else has rolled it back.
+func (a *app) waitForJob(ctx context.Context, name string, ownUpdate bool) error {
 	ctx, cancel := a.within(ctx, 100*365*24*time.Hour)
 	defer cancel()
 	status, err := a.followJob(ctx, name, func(s adminapi.JobStatus) bool {
-		return s.State.Ended() || s.RolledBack != "" || s.Kind == job.Service && !s.Updating && s.Counts.Healthy == s.Count
+		return s.State.Ended() || s.RolledBack != "" || ownUpdate && s.RolledBackBy != "" || s.Phase == adminapi.Paused ||
+			s.Kind == job.Service && !s.Updating && s.Counts.Healthy == s.Count
 	})
 	if err == nil && a.json && status.Next != 0 {
 		status, err = a.jobStatus(ctx, name, true)
@@ -211,6 +233,8 @@ func (a *app) waitForJob(ctx context.Context, name string) error {
 		err = fail(exitFailed, "job_"+string(status.State), "%s", status.Reason).advise("`cellstone job logs %s` shows what it wrote.", name)
 	} else if status.RolledBack != "" {
 		err = fail(exitFailed, "rolled_back", "%s", status.RolledBack).advise("`cellstone job logs %s` shows what it wrote.", name)
+	} else if ownUpdate && status.RolledBackBy != "" {
+		err = fail(exitFailed, "rolled_back", "the update was rolled back by %s", status.RolledBackBy)
 	}
 	return errors.Join(err, a.say(status, "%s", jobHeadline(status)))
 }

@@ -25,7 +25,7 @@ func (a *app) loanCommand() *cobra.Command {
 
 func (a *app) loanCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "create NAME --nodes N --for D", Short: "Move nodes from batch to checkout for a time", Args: cobra.ExactArgs(1),
+		Use: "create NAME --nodes N | --cpu N --for D", Short: "Move nodes from batch to checkout for a time", Args: cobra.ExactArgs(1),
 		Long: `Move live batch nodes to the checkout pool, spread over cells and domains. Their
 tasks get notice and are queued again. No data moves. The fleet does the work, so
 Ctrl-C and --timeout end only the waiting, and the command is safe to repeat.`,
@@ -40,7 +40,8 @@ Ctrl-C and --timeout end only the waiting, and the command is safe to repeat.`,
 	grace := flags.Duration("grace", 10*time.Second, "how long a task has between SIGTERM and SIGKILL, both ways")
 	wait := flags.Bool("wait", false, "wait until every node works for its new pool")
 	prefetch := flags.StringSlice("prefetch", nil, "first have the lending pool's nodes fetch the images of these `jobs`")
-	cmd.MarkFlagRequired("nodes")
+	flags.Var(&req.CPU, "cpu", "how many cores, in place of --nodes; it takes the largest nodes first")
+	cmd.MarkFlagsOneRequired("nodes", "cpu")
 	cmd.MarkFlagRequired("for")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		req.Name, req.ID, req.For, req.Grace = args[0], cmp.Or(req.ID, rand.Text()), adminapi.MillisOf(*term), adminapi.Millis(grace.Milliseconds())

@@ -99,6 +99,10 @@ func writeStatus(w io.Writer, status adminapi.Status, local map[string]localflee
 		fmt.Fprintln(w)
 		writePolicy(w, *status.Policy)
 	}
+	if len(status.StandingWords) > 0 {
+		fmt.Fprintln(w)
+		writeStandingWords(w, status.StandingWords)
+	}
 	writeHeadroom(w, status)
 	fmt.Fprintln(w)
 	writeNodes(w, status.AllNodes(), local)

@@ -29,19 +29,28 @@ func (a *app) createTokenCommand() *cobra.Command {
   write:TABLE   read and write it
   look          see status, metrics and events, as every role but join can
   jobs          run and stop jobs, and read their logs; a task has at most this token's tables
+  jobs:TEAM     the same, for one team's jobs only
   admin         everything that a client can do
   join          give new nodes their certificates; it has no other role, and expires`,
 		Example: `  cellstone token create shop --role write:orders --role read:prices
   cellstone token create prometheus --role look
+  cellstone token create search --role jobs:search --pool batch
   cellstone token create rack-9 --role join --ttl 1h`,
 	}
 	var req adminapi.TokenRequest
 	cmd.Flags().StringSliceVar(&req.Roles, "role", nil, "what it may do; may be repeated")
 	cmd.Flags().DurationVar(&req.TTL, "ttl", 0, "how long it lasts (default: for ever, or 24h for a join token)")
+	pools := cmd.Flags().StringSlice("pool", nil, "a `pool` that its jobs may use; may be repeated (default: all)")
 	cmd.MarkFlagRequired("role")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if req.Name = args[0]; req.TTL < 0 {
 			return badUsage("--ttl cannot be %v", req.TTL)
+		}
+		for _, pool := range *pools {
+			req.Roles = append(req.Roles, string(access.InPool(pool)))
+		}
+		if cmd.Flags().Changed("pool") && len(*pools) == 0 {
+			return badUsage("--pool cannot be empty")
 		}
 		if req.TTL == 0 && slices.Contains(req.Roles, string(access.RoleJoin)) {
 			req.TTL = usualJoinTTL

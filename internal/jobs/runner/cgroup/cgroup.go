@@ -26,14 +26,17 @@ const cpuPeriod = 100_000
 // A Group is a cgroup's folders. The zero Group limits nothing and has no members.
 type Group struct {
 	Unified string `json:"unified,omitempty"` // For v2.
-	Memory  string `json:"memory,omitempty"`  // These two for v1.
+	Memory  string `json:"memory,omitempty"`  // These three for v1.
 	CPU     string `json:"cpu,omitempty"`
+	IO      string `json:"io,omitempty"` // See WithIO.
 }
 
 // Limits are what a group's members may use together. Zero is no limit.
 type Limits struct {
 	MilliCores int64
 	Bytes      int64
+	IO         IOLimits
+	Idle       bool // They get only the CPU that no other group wants.
 }
 
 func (g Group) String() string {
@@ -47,12 +50,12 @@ func (g Group) String() string {
 }
 
 func (g Group) dirs() []string {
-	return slices.DeleteFunc([]string{g.Unified, g.Memory, g.CPU}, func(dir string) bool { return dir == "" })
+	return slices.DeleteFunc([]string{g.Unified, g.Memory, g.CPU, g.IO}, func(dir string) bool { return dir == "" })
 }
 
 // Child names a group inside g.
 func (g Group) Child(name string) Group {
-	for _, dir := range []*string{&g.Unified, &g.Memory, &g.CPU} {
+	for _, dir := range []*string{&g.Unified, &g.Memory, &g.CPU, &g.IO} {
 		if *dir != "" {
 			*dir = filepath.Join(*dir, name)
 		}
@@ -99,7 +102,13 @@ func (g Group) SetLimits(limits Limits) (err error) {
 			write(g.Memory, "memory.limit_in_bytes", limits.Bytes),
 			unless(fs.ErrNotExist, write(g.Memory, "memory.memsw.limit_in_bytes", limits.Bytes)))
 	}
-	return err
+	if limits.Idle && err == nil { // Before Linux 5.15 there is only the weight. Since then, an idle group takes none.
+		err = errors.Join(
+			unless(syscall.EINVAL, write(g.Unified, "cpu.weight", 1)),
+			unless(syscall.EINVAL, write(g.CPU, "cpu.shares", 2)),
+			unless(fs.ErrNotExist, write(cmp.Or(g.Unified, g.CPU), "cpu.idle", 1)))
+	}
+	return cmp.Or(err, g.limitIO(limits.IO))
 }
 
 // Spawn calls fork, whose child is in the group from its first instruction. The
@@ -123,11 +132,12 @@ func (g Group) Spawn(attr *syscall.SysProcAttr, fork func()) error {
 	return nil
 }
 
-func (g Group) v1(f func(dir string) error) error {
-	if g.Memory == "" {
-		return nil
+func (g Group) v1(f func(dir string) error) (err error) {
+	g.Unified = ""
+	for _, dir := range g.dirs() {
+		err = errors.Join(err, f(dir))
 	}
-	return errors.Join(f(g.Memory), f(g.CPU))
+	return err
 }
 
 // Adopt moves a running process into the group. The memory that it has already

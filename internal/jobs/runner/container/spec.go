@@ -14,7 +14,7 @@ import (
 // runtimeSpec gives the process no capability. Its group is that of the image's files: see package image.
 func runtimeSpec(c Spec, task sandbox.Spec) specs.Spec {
 	process := &specs.Process{
-		Args: task.Command, Env: sandbox.Environ(task.Env, map[string]string{"HOME": Home}), Cwd: path.Join("/", cmp.Or(c.WorkingDir, Home)),
+		Args: task.Command, Env: sandbox.Environ(task.Env, task.Defaults(Home)), Cwd: path.Join("/", cmp.Or(c.WorkingDir, Home)),
 		User: specs.User{UID: uint32(task.User.UID), GID: uint32(os.Getegid())}, NoNewPrivileges: true, Capabilities: &specs.LinuxCapabilities{},
 	}
 	if task.Threads > 0 {

@@ -27,6 +27,8 @@ var ErrProgram = errors.New("cannot run")
 
 // A Spec says what to start, and as whom.
 type Spec struct {
+	HomeFiles map[string]string // Variables that name files in the task's home, whose path is known only at the start.
+
 	Command []string
 	Env     map[string]string
 	Dir     string // The work folder, with no symbolic link in its path.
@@ -56,7 +58,7 @@ func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err
 	if err != nil {
 		return 0, err
 	}
-	defaults := map[string]string{"HOME": home}
+	defaults := spec.Defaults(home)
 	if tmpCompetes && !ownTmp {
 		defaults["TMPDIR"] = home
 	}
@@ -176,4 +178,13 @@ func blame(spec Spec, refusal error) error {
 		return fmt.Errorf("%w %q as the user %s: %w", ErrProgram, spec.Command[0], spec.User.Name, refusal)
 	}
 	return fmt.Errorf("%w %q: %w", ErrProgram, spec.Command[0], refusal)
+}
+
+// Defaults returns the variables that depend on the path of the task's home.
+func (s Spec) Defaults(home string) map[string]string {
+	defaults := map[string]string{"HOME": home}
+	for variable, name := range s.HomeFiles {
+		defaults[variable] = home + "/" + name
+	}
+	return defaults
 }

@@ -41,6 +41,7 @@ func guard(p post) Exit {
 	children := newFamily(userToKill, false)
 	go children.reap(pid)
 	exit := p.stand(children, readTerms(io.TeeReader(p.terms, relay)))
+	plan.Group.Hasten(plan.Limits)
 	children.kill()
 	if exit != (Exit{}) { // Otherwise the supervisor has done it.
 		plan.Sandbox.User.FreeSharedMemory()

@@ -218,6 +218,7 @@ func (w *ward) confirmFinished(patience time.Duration, news <-chan Terms) Exit {
 // end kills what is left, and completes the Exit.
 func (w *ward) end(exit Exit) Exit {
 	w.plan.Group.Kill()
+	w.plan.Group.Hasten(w.plan.Limits)
 	w.family.kill()
 	w.plan.Sandbox.User.FreeSharedMemory()
 	if exit.Code = w.family.code; exit.Cause == Finished && w.plan.Group.OutOfMemory() {

@@ -86,8 +86,8 @@ func (t *task) returning() bool { return t.Owed && t.State.ended() && !t.part.is
 func (p *part) account() Account {
 	a := Account{IsHead: p.isHead(), Shards: []ShardID{p.shard.ID}, EndCounts: p.EndCounts}
 	a.Summary = adminapi.JobSummary{
-		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.Spec.Count,
-		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial,
+		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.size(),
+		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial, Team: p.Spec.Team, Preemptible: p.Spec.Preemptible, NextRun: p.nextRun(),
 	}
 	if p.isHead() {
 		a.Summary.Home = p.shard.board.cell
@@ -99,9 +99,9 @@ func (p *part) account() Account {
 		a.Summary.Counts = *p.Final
 	}
 	if p.isHead() && p.Final == nil {
-		a.Summary.Counts.Queued += max(0, p.Spec.Count-len(p.tasks))
+		a.Summary.Counts.Queued += max(0, p.size()-len(p.tasks))
 	}
-	for _, t := range p.tasks[:min(len(p.tasks), p.Spec.Count)] {
+	for _, t := range p.tasks[:min(len(p.tasks), p.size())] {
 		switch {
 		case t.here():
 			a.Summary.Counts.Add(t.counts())
@@ -119,6 +119,7 @@ func (t *task) counts() adminapi.TaskCounts {
 	return adminapi.TaskCounts{
 		Queued: oneIf(state == adminapi.Queued), Running: oneIf(state == adminapi.Running), Healthy: oneIf(t.lease != nil && t.lease.healthy()),
 		Succeeded: oneIf(state == adminapi.Succeeded), Failed: oneIf(state == adminapi.Failed), Stopped: oneIf(state == adminapi.Stopped),
+		Preemptions: t.Preemptions,
 	}
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,9 @@ type rig struct {
 	shard *Shard
 	calls []job.CheckIn
 	jobs  int
+
+	teamCount int
+	yielding  bool // The jobs of submit are preemptible.
 }
 
 func newRig(nodes int, capacity job.Resources) *rig {
@@ -33,13 +37,16 @@ func newRig(nodes int, capacity job.Resources) *rig {
 	return r
 }
 
-// submit queues jobs of 32 sizes and 4 priorities. Every other one is spread over domains.
+// submit queues jobs of 32 sizes and 4 priorities, which the rig's teams take in turn. Every other one is spread over domains.
 func (r *rig) submit(tasks, perJob int) {
 	for ; tasks > 0; tasks -= perJob {
 		spec, n := job.Defaults(), r.jobs
 		spec.Name, spec.Count, spec.Command, spec.Priority = fmt.Sprint("job-", n), perJob, job.Command{"true"}, n/32%4
 		if spec.CPU, spec.Memory = job.CPU(1+n%8)*job.Core/4, job.Bytes(1+n/8%4)<<30; n%2 == 0 {
 			spec.Spread = job.List[job.Spread]{job.OverDomains}
+		}
+		if spec.Preemptible = r.yielding; r.teamCount > 0 {
+			spec.Team = fmt.Sprint("team-", n%r.teamCount)
 		}
 		r.shard.Submit(adminapi.SubmitRequest{Spec: spec})
 		r.jobs++
@@ -74,7 +81,12 @@ func (r *rig) store() {
 
 func (r *rig) placeAll(calls []job.CheckIn) (started int) {
 	for r.Stirred() {
-		r.Place()
+		if r.Place(); r.CanBid() { // No other cell has any of the quota.
+			r.Bid()
+			r.Settle(nil)
+			r.Place()
+			r.EndBid()
+		}
 	}
 	for more := 1; more > 0; started += more {
 		more = r.visit(calls)
@@ -85,7 +97,7 @@ func (r *rig) placeAll(calls []job.CheckIn) (started int) {
 var largeNode = job.Resources{CPU: 32 * job.Core, Memory: 128 << 30}
 
 // BenchmarkPlace counts tasks that are placed, granted, encoded and ordered to start,
-// on 1,500 nodes with 100,000 tasks queued. "fill" starts from an empty cell. "churn" is
+// on 1,500 nodes with 100,000 tasks of up to 100 teams queued. "fill" starts from an empty cell. "churn" is
 // a full one, in which a task ends on each of 50 nodes between two passes.
 func BenchmarkPlace(b *testing.B) {
 	for _, perJob := range []int{1, 100, 10_000} {
@@ -94,6 +106,7 @@ func BenchmarkPlace(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				r := newRig(1500, largeNode)
+				r.teamCount = 100
 				r.submit(100_000, perJob)
 				r.store()
 				b.StartTimer()
@@ -107,6 +120,7 @@ func BenchmarkPlace(b *testing.B) {
 
 func benchmarkChurn(b *testing.B, perJob int) {
 	r := newRig(1500, largeNode)
+	r.teamCount = 100
 	r.submit(100_000, perJob)
 	started, owed := 0, r.placeAll(r.calls)
 	for round := 0; b.Loop(); round++ {
@@ -126,6 +140,25 @@ func benchmarkChurn(b *testing.B, perJob int) {
 	b.ReportMetric(float64(started)/b.Elapsed().Seconds(), "placements/s")
 }
 
+// BenchmarkPlaceWithinQuotas is "fill" for 100 teams that each reach a quota.
+func BenchmarkPlaceWithinQuotas(b *testing.B) {
+	policy, started := job.Policy{Quotas: map[string]job.Quota{}}, 0
+	for i := range 100 {
+		policy.Quotas[fmt.Sprint("team-", i)] = job.Quota{CPU: new(400 * job.Core)}
+	}
+	for b.Loop() {
+		b.StopTimer()
+		r := newRig(1500, largeNode)
+		r.teamCount = 100
+		r.SetPolicy(policy)
+		r.submit(100_000, 100)
+		r.store()
+		b.StartTimer()
+		started += r.placeAll(r.calls)
+	}
+	b.ReportMetric(float64(started)/b.Elapsed().Seconds(), "placements/s")
+}
+
 // BenchmarkIdleSecond is a second of a full cell of 1,500 nodes in which nothing happens.
 func BenchmarkIdleSecond(b *testing.B) {
 	r := newRig(1500, largeNode)
@@ -136,5 +169,31 @@ func BenchmarkIdleSecond(b *testing.B) {
 			r.At(r.now+time.Second/10, r.wall).Tick()
 			r.placeAll(r.calls[i*150:][:150])
 		}
+	}
+}
+
+// BenchmarkPreempt is the decision to give checkout all the cores of 340 nodes, in a cell of 1,500 that is full of
+// preemptible tasks and has 100,000 more queued. It ends when every notice has been given.
+func BenchmarkPreempt(b *testing.B) {
+	for _, cores := range []int{1, 4, 32} {
+		b.Run(fmt.Sprintf("tasks-of-%d-cores", cores), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				r := newRig(1500, largeNode)
+				r.makeStores(1500, true)
+				r.SetPolicy(bothPoolsOpen)
+				r.yielding, r.teamCount = true, 100
+				r.submit(145_000, 100)
+				r.pass(SilentAfter)
+				r.run("shop", 340*32/cores, cores, 50, "checkout", "service")
+				b.StartTimer()
+				for r.Stirred() {
+					r.Place()
+				}
+				if waiting := slices.IndexFunc(r.shard.parts["shop"].tasks, (*task).ready); waiting >= 0 {
+					b.Fatalf("task %d has no node", waiting)
+				}
+			}
+		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -46,6 +47,16 @@ type Board struct {
 
 	abandoned map[string]time.Duration // By leaseID: when each was last renewed. See forgotten.go.
 
+	policy      job.Policy
+	preemptible map[int]int // Counts the preemptible leases and offers, by priority.
+
+	teams                 map[string]*team
+	capacity              job.Resources // Of the live nodes, at the last pass.
+	waitsForQuota, canBid bool
+
+	holds     []hold        // Of the last pass.
+	revisitAt time.Duration // When a line may begin to preempt.
+
 	queue   queue
 	resting []*task // Queued, but not before some time.
 	claims  []claim
@@ -64,7 +75,7 @@ func New(cell, region string, silent map[string]time.Duration, now time.Duration
 	b := &Board{
 		cell: cell, region: region, now: now, started: now, confirmed: never, ticked: now, swept: now,
 		byName: map[string]*node{}, parts: map[string][]*part{}, permits: fence.NewLedger(now), queue: newQueue(),
-		abandoned: map[string]time.Duration{},
+		abandoned: map[string]time.Duration{}, preemptible: map[int]int{}, teams: map[string]*team{}, revisitAt: forever,
 	}
 	for _, name := range slices.Sorted(maps.Keys(silent)) {
 		b.node(name).heard -= silent[name]
@@ -72,8 +83,11 @@ func New(cell, region string, silent map[string]time.Duration, now time.Duration
 	return b
 }
 
-// never is a time before any other.
-const never = time.Duration(-1 << 60)
+// These are times before and after any other.
+const (
+	never   = time.Duration(-1 << 60)
+	forever = -never
+)
 
 // At sets the time for the calls that follow.
 func (b *Board) At(now time.Duration, wall kv.Timestamp) *Board {
@@ -89,6 +103,7 @@ func (b *Board) Tick() {
 	for _, n := range b.nodes {
 		b.watch(n)
 	}
+	b.stirred = b.stirred || b.now >= b.revisitAt
 	b.wakeResting()
 	b.paceAdoptions()
 	b.expireClaims()
@@ -98,6 +113,7 @@ func (b *Board) Tick() {
 	if b.ticked = b.now; b.now-b.swept >= sweepEvery {
 		b.swept = b.now
 		b.sweep()
+		b.forgetIdleTeams()
 	}
 }
 

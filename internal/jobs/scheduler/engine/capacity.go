@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -39,7 +38,7 @@ func (b *Board) held() (records int) {
 func (b *Board) heldByCheckout() (records int) {
 	for _, d := range b.shards {
 		for _, p := range d.parts {
-			records += oneIf(p.Spec.Pool != cell.PoolBatch) * p.held
+			records += oneIf(p.Spec.ForCheckout()) * p.held
 		}
 	}
 	return records
@@ -57,6 +56,9 @@ func (p *part) weigh() {
 	for _, v := range p.versions {
 		held += v.weight
 	}
+	if p.Fallback != nil {
+		held += p.Fallback.Weight
+	}
 	p.shard.held += held - p.held
 	p.held = held
 }
@@ -71,11 +73,11 @@ func (d *Shard) checkRoom(p *part, spec job.Spec) error {
 		}
 	}
 	limit := maxRecords
-	if spec.Pool == cell.PoolBatch {
+	if !spec.ForCheckout() {
 		limit = maxBatchRecords
 	}
 	if held := d.board.held(); more > 0 && held+more > limit {
-		if spec.Pool != cell.PoolBatch && d.board.heldByCheckout()+more <= checkoutRecords {
+		if spec.ForCheckout() && d.board.heldByCheckout()+more <= checkoutRecords {
 			return nil
 		}
 		return adminapi.Errorf(adminapi.Refused, "too_many_tasks",

@@ -33,15 +33,15 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	rejected := b.rejection(n, n.pool)
 	b.stirred = b.stirred || rejected != before || n.fitness != was
 	for _, l := range slices.Clone(n.leases) {
-		switch free := n.free(); {
+		switch {
 		case l.forgotten():
 			b.abandon(l)
 			l.report = job.Report{State: job.Preparing, Reason: l.whyForgotten()}
 		case !l.offered:
 			b.renew(l)
-		case rejected != accepted || free.CPU < 0 || free.Memory < 0:
+		case rejected != accepted || n.overbooked():
 			l.task.reconcile()
-		default:
+		case n.hasRoomFor(l): // Otherwise it waits for preemptible tasks to stop.
 			b.grant(l)
 			v.granted = append(v.granted, l.task)
 		}
@@ -145,13 +145,13 @@ func (b *Board) Orders(v *Visit) job.Orders {
 }
 
 func (l *lease) order(left time.Duration) job.Order {
-	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace}
+	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace, Meter: l.task.part.Spec.Scale != nil}
 	if !order.Stop { // The node needs it if the task fails its health checks.
 		order.Grace = time.Duration(l.task.part.Spec.Grace)
 	}
 	if t := l.task; !l.listed {
 		order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
-		order.Granted = t.Granted
+		order.Granted, order.Class = t.Granted, l.class()
 	}
 	return order
 }

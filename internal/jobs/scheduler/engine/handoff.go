@@ -183,7 +183,7 @@ func (d *Shard) WorthRecalling(handoff Handoff) bool {
 			continue
 		}
 		demand := t.demand()
-		if !t.wanted() || !measured[demand] && d.board.Rooms([]Want{{Demand: demand, Count: 1}})[0].Count > 0 {
+		if !t.wanted() || !measured[demand] && d.board.Rooms([]Want{{Demand: demand, Count: 1, Rerun: t.Runs > 0}})[0].Count > 0 {
 			return true
 		}
 		measured[demand] = true

@@ -47,6 +47,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 		}
 		if room == nil {
 			room = b.roomForGuests()
+			room.holds = nil // These tasks have all run before.
 			room.dropClaims(func(d Demand) bool {
 				return slices.ContainsFunc(reservations, func(r Reservation) bool { return r.Demand == d })
 			})
@@ -54,7 +55,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 				room.pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
 			}
 		}
-		if c := best(room.openTo(r.Demand), new(part), r.Demand); c != nil {
+		if c := best(room.openTo(r.Demand, true), new(part), r.Demand); c != nil {
 			b.reserve(c.node, grantor, r, reservationTerm+roundTrip)
 			b.nudge(c.node)
 			b.meetClaim(r.Demand)
@@ -69,8 +70,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 func (b *Board) reserve(n *node, grantor string, r Reservation, term time.Duration) {
 	n.dropReservations(func(old reservation) bool { return old.grantor == grantor && old.task == r.Task })
 	n.reservations = append(n.reservations, reservation{grantor, r.Task, r.Pool, r.Needs, b.now + term})
-	n.used.CPU += r.Needs.CPU
-	n.used.Memory += r.Needs.Memory
+	n.used = plus(n.used, r.Needs)
 }
 
 func (n *node) dropReservations(matches func(reservation) bool) (dropped bool) {
@@ -78,8 +78,7 @@ func (n *node) dropReservations(matches func(reservation) bool) (dropped bool) {
 		if !matches(r) {
 			return false
 		}
-		n.used.CPU -= r.needs.CPU
-		n.used.Memory -= r.needs.Memory
+		n.used = minus(n.used, r.needs)
 		dropped = true
 		return true
 	})

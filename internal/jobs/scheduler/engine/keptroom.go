@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
-// No running task is ever stopped to make room, so room that is given away out of turn is lost for good. It is therefore
+// Only a preemptible task is ever stopped to make room, so room that is given away out of turn may be lost for good. It is
 // kept for the tasks that are ahead and cannot take it just yet: those that wait for a timer, and those that another cell
 // is about to pass on. Kept room belongs to no node, and is worked out anew for each decision.
 // See journal/5380-room-is-kept-for-a-task-that-waits.md.
@@ -65,12 +65,15 @@ func (b *Board) expireClaims() {
 // spareRoom is the cell's free room, as one decision uses it up.
 type spareRoom struct {
 	pools map[string][]candidate
-	kept  []Want // Each is taken out before the first demand of a lower priority is served.
+	kept  []Want // Each is taken out before the first demand of a lower urgency is served.
+
+	holds  []hold         // Likewise, or of the same.
+	closed map[string]int // How many of each pool's candidates, at its end, are held open. See heldopen.go.
 }
 
 // spareRoom has the nodes with at least some room.
 func (b *Board) spareRoom(least job.Resources) *spareRoom {
-	s := &spareRoom{pools: b.candidates(least)}
+	s := &spareRoom{pools: b.candidates(least), closed: map[string]int{}}
 	for _, c := range b.claims {
 		s.kept = append(s.kept, c.Want)
 	}
@@ -80,6 +83,7 @@ func (b *Board) spareRoom(least job.Resources) *spareRoom {
 // roomForGuests is spareRoom for other cells' tasks. The cell's own go first among equals.
 func (b *Board) roomForGuests() *spareRoom {
 	s := b.spareRoom(job.Resources{})
+	s.holds = slices.Clone(b.holds)
 	for _, l := range b.queue.inOrder() {
 		if l.keepsRoom() && b.inRegion(l.Demand) {
 			w := Want{Demand: l.Demand, Count: len(l.tasks)}
@@ -95,16 +99,38 @@ func (s *spareRoom) dropClaims(served func(Demand) bool) {
 	s.kept = slices.DeleteFunc(s.kept, func(w Want) bool { return w.Ready && served(w.Demand) })
 }
 
-// openTo returns the nodes of a demand's pool, without the room that is kept from it.
-func (s *spareRoom) openTo(d Demand) []candidate {
+// openTo returns the nodes of a demand's pool, without the room that is kept from it. A rerun is of a task that has
+// run before.
+func (s *spareRoom) openTo(d Demand, rerun bool) []candidate {
+	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool {
+		ahead := h.node.pool == d.Pool && h.urgency >= d.urgency()
+		if ahead {
+			s.close(h.node)
+		}
+		return ahead
+	})
 	s.kept = slices.DeleteFunc(s.kept, func(w Want) bool {
-		ahead := w.Pool == d.Pool && w.Priority > d.Priority
+		ahead := w.Pool == d.Pool && w.urgency() > d.urgency()
 		if ahead {
 			keep(s.pools[w.Pool], w.Demand, w.Count)
 		}
 		return ahead
 	})
-	return s.pools[d.Pool]
+	candidates := s.pools[d.Pool]
+	return candidates[:len(candidates)-oneIf(!rerun)*s.closed[d.Pool]]
+}
+
+// measure takes in a change to a node that was not made through its candidate.
+func (s *spareRoom) measure(n *node) {
+	if i := s.indexOf(n); i >= 0 {
+		s.pools[n.pool][i].free = minus(n.free(), n.kept)
+	}
+}
+
+// keep sets room aside until the end of the present decision.
+func (n *node) keep(needs job.Resources, tasks int) {
+	n.kept = plus(n.kept, times(needs, tasks))
+	n.edition++
 }
 
 // keep is fill for tasks that are not placed yet. It takes the tightest fits first, which leaves the most for larger tasks.
@@ -128,8 +154,9 @@ func keep(candidates []candidate, d Demand, tasks int) {
 func fill(candidates []candidate, d Demand, tasks int) (fitted int) {
 	for i := 0; i < len(candidates) && fitted < tasks; i++ {
 		if c := &candidates[i]; c.node.admits(d) && covers(c.free, d.Needs) {
-			count := min(int(c.free.CPU/d.Needs.CPU), int(c.free.Memory/d.Needs.Memory), tasks-fitted)
+			count := min(timesIn(c.free, d.Needs), tasks-fitted)
 			c.take(d.Needs, count)
+			c.node.keep(d.Needs, count)
 			fitted += count
 		}
 	}

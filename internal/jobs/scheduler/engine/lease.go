@@ -19,9 +19,9 @@ type lease struct {
 	shard   *Shard
 	node    *node
 	domain  domainID
-	pool    string
 	needs   job.Resources
 	offered bool
+	terms
 
 	id      leaseID
 	change  Change // That granted it.
@@ -41,6 +41,18 @@ type lease struct {
 	stopBy time.Duration // It is not renewed beyond this.
 }
 
+// The terms of a lease can change while it lasts.
+type terms struct {
+	pool, team           string
+	priority             int
+	preemptible, service bool
+}
+
+func (t *task) termsOn(n *node) terms {
+	d := t.demand()
+	return terms{pool: d.leasePool(n), team: d.Team, priority: d.Priority, preemptible: d.Preemptible, service: t.part.Spec.Kind == job.Service}
+}
+
 type leaseID struct {
 	task  job.TaskID
 	epoch job.LeaseEpoch
@@ -57,7 +69,7 @@ func (l *lease) healthy() bool { return l.report.Healthy && l.notice == "" && l.
 
 // hold sets room aside for a task.
 func (b *Board) hold(t *task, n *node, needs job.Resources) *lease {
-	t.lease = &lease{task: t, shard: t.part.shard, node: n, domain: n.domainID, pool: t.part.Spec.Pool, needs: needs, since: b.now}
+	t.lease = &lease{task: t, shard: t.part.shard, node: n, domain: n.domainID, terms: t.termsOn(n), needs: needs, since: b.now}
 	n.leases = append(n.leases, t.lease)
 	t.lease.count(+1)
 	b.nudge(n)
@@ -73,8 +85,17 @@ func (b *Board) release(l *lease) {
 
 func (l *lease) count(by int) {
 	n, p := l.node, l.task.part
-	n.used.CPU += job.CPU(by) * l.needs.CPU
-	n.used.Memory += job.Bytes(by) * l.needs.Memory
+	needs := times(l.needs, by)
+	n.used, n.services = plus(n.used, needs), plus(n.services, times(needs, oneIf(l.service)))
+	n.edition++
+	team := l.shard.board.team(l.team)
+	team.used, team.services = plus(team.used, needs), plus(team.services, times(needs, oneIf(l.service)))
+	if counts := l.shard.board.preemptible; l.preemptible {
+		n.preemptible = plus(n.preemptible, needs)
+		if counts[l.priority] += by; counts[l.priority] == 0 {
+			delete(counts, l.priority)
+		}
+	}
 	l.shard.leases += by
 	n.foreign += by * oneIf(l.pool != n.pool)
 	for len(p.inDomain) <= int(l.domain) {
@@ -96,7 +117,7 @@ func (b *Board) grant(l *lease) {
 	}
 	next := t.Task
 	next.State, next.Epoch, next.Runs = leased, t.part.shard.epochAfter(t.Epoch), t.Runs+1
-	next.Granted = b.grantTime(next.Epoch)
+	next.Granted, next.Yielding = b.grantTime(next.Epoch), false
 	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
 	if next.Version != t.Version {
@@ -144,16 +165,27 @@ func (t *task) resume() {
 			l.abandoned = true
 			l.renewed = renewed
 		}
+		if t.Yielding { // Its node keeps any shorter grace that it has heard of.
+			b.giveNotice(l, "it gave way to more urgent work", time.Duration(t.part.Spec.Grace))
+		}
 	}
 }
 
-// review gives notice to a task that should no longer run where it does. It alone decides the grace of a planned stop.
+// review gives notice to a task that should no longer run where it does. It decides the grace of every planned stop but a preemption.
 func (b *Board) review(l *lease) {
 	t, n, spec := l.task, l.node, &l.task.part.Spec
+	if now := t.termsOn(n); now != l.terms && t.State == leased { // Otherwise it is of an earlier job of the same name.
+		l.count(-1)
+		l.terms = now
+		l.count(+1)
+		b.stirred = true
+	}
 	grace := time.Duration(spec.Grace)
 	loan := b.loanOf(n)
 	otherPool := l.pool != n.pool && (!n.remote() || n.pool != "") // A host names the pool in its first relay.
 	switch {
+	case otherPool && l.preemptible:
+		b.evict(l)
 	case otherPool && loan != Loan{}:
 		b.giveNotice(l, n.name+" now works for pool "+n.pool, loan.Grace)
 	case otherPool:
@@ -166,6 +198,8 @@ func (b *Board) review(l *lease) {
 		b.giveNotice(l, "its service is being updated", grace)
 	case n.draining && spec.Kind == job.Service:
 		b.giveNotice(l, n.name+" is draining", grace)
+	case t.misplaced():
+		b.giveNotice(l, "its service is being spread to "+t.part.Move.Cell, grace)
 	}
 }
 

@@ -41,6 +41,10 @@ func (j StoredJob) Covers(other StoredJob) bool {
 	a, b := j.record, other.record
 	hadSubmissions := len(b.Answers) > 0 && slices.Contains(a.Answers, b.Answers[len(b.Answers)-1])
 	switch {
+	case a.Next != 0 && b.Next == 0 && b.Spec.Schedule != nil && b.Requested > a.Requested: // The schedule was stopped.
+		return false
+	case a.Next != 0 && a.Requested == b.Requested && sameSpec(a.Spec, b.Spec): // They differ only in their runs.
+		return true
 	case a.Serial != b.Serial || a.Submitted != b.Submitted: // A job takes a name once the last has ended, and inherits its answers.
 		return a.Serial > b.Serial && hadSubmissions
 	case a.Outcome != "":

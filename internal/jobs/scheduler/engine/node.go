@@ -26,6 +26,7 @@ type node struct {
 	domainID           domainID
 	ownPool, pool      string // As it was started, and with any loan.
 	draining, paused   bool   // Paused is for maintenance.
+	closed             bool   // Its present pool is, to preemptible work.
 
 	heard     time.Duration // No lease of its runs from any later moment.
 	visit     *Visit        // The last to arrive.
@@ -40,6 +41,13 @@ type node struct {
 	granted map[leaseID]*lease
 	used    job.Resources
 	foreign int // Leases for another pool than its present one.
+
+	preemptible, services job.Resources // Parts of used.
+
+	// These last for one decision. Its plans for the node are good while the edition is the same.
+	kept     job.Resources
+	heldOpen bool
+	edition  int
 
 	reservations []reservation // For other cells' tasks. They count as used.
 	relayed      relayState
@@ -137,7 +145,7 @@ func (b *Board) reassign(n *node) {
 	if n.pool = n.ownPool; n.ownPool != "" {
 		n.pool = cmp.Or(b.loanOf(n).Pool, n.ownPool)
 	}
-	n.foreign = 0
+	n.closed, n.foreign = !b.policy.IsOpen(n.pool), 0
 	for _, l := range n.leases {
 		n.foreign += oneIf(l.pool != n.pool)
 	}
@@ -155,9 +163,8 @@ func (n *node) leaving() int {
 	return n.strangers + n.foreign + n.reservedForOtherPools()
 }
 
-func (n *node) free() job.Resources {
-	return job.Resources{CPU: n.fitness.Capacity.CPU - n.used.CPU, Memory: n.fitness.Capacity.Memory - n.used.Memory}
-}
+// free is negative while offers wait for preemptible tasks to stop.
+func (n *node) free() job.Resources { return minus(n.fitness.Capacity, n.used) }
 
 // watch ends what a node's silence, or its slowness, has cost it.
 func (b *Board) watch(n *node) {
@@ -172,7 +179,7 @@ func (b *Board) watch(n *node) {
 	}
 	for i := len(n.leases) - 1; i >= 0; i = min(i, len(n.leases)) - 1 {
 		switch l := n.leases[i]; {
-		case l.offered && !n.live:
+		case l.offered && (!n.live || b.now-l.since >= offerPatience):
 			l.task.reconcile()
 		case !l.offered && b.now >= l.renewed+job.LeaseWait:
 			l.task.finish(job.Report{Outcome: job.Lost, ExitCode: -1, Reason: "its lease on " + n.name + " ran out"})

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -17,10 +18,22 @@ type Demand struct {
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
 
-	Priority  int  `json:"priority,omitempty"`
-	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
-	Image     bool `json:"image,omitempty"`     // The node must be able to run images.
+	Team      string `json:"team,omitempty"`
+	Priority  int    `json:"priority,omitempty"`
+	Untrusted bool   `json:"untrusted,omitempty"` // See job.Delegation.
+	Image     bool   `json:"image,omitempty"`     // The node must be able to run images.
+
+	Preemptible bool `json:"preemptible,omitempty"`
+	AnyPool     bool `json:"any_pool,omitempty"` // It is preemptible, and may use other pools than Pool.
 }
+
+// checkoutUrgency is above every priority.
+const checkoutUrgency = 1000
+
+func (d Demand) forCheckout() bool { return d.Pool == cell.PoolCheckout && !d.Preemptible }
+
+// urgency puts checkout before all other work, and then goes by priority.
+func (d Demand) urgency() int { return d.Priority + checkoutUrgency*oneIf(d.forCheckout()) }
 
 // DemandOf returns the demand of a job's tasks.
 func DemandOf(spec job.Spec) Demand {
@@ -34,12 +47,14 @@ func (t *task) demand() Demand {
 
 // demandOf is for one version of a job.
 func demandOf(spec *job.Spec, t *job.Template, needs job.Resources) Demand {
-	return Demand{Pool: spec.Pool, Region: spec.Region, Needs: needs, Priority: spec.Priority, Untrusted: t.Delegation.Untrusted, Image: t.Image != ""}
+	return Demand{
+		Pool: spec.Pool, Region: spec.Region, Needs: needs, Priority: spec.Priority, Untrusted: t.Delegation.Untrusted, Image: t.Image != "",
+		Team: spec.Team, Preemptible: spec.Preemptible, AnyPool: spec.Preemptible && !spec.Delegation.OwnPool,
+	}
 }
 
 // A queue is the tasks that wait for room or for a timer, in lines of those that ask the same.
-// When there is no room for the first of a line, the rest need not be looked at,
-// and no other line waits for it.
+// When there is no room for the first of a line, the rest need not be looked at.
 type queue struct {
 	lines map[lineKey]*line
 }
@@ -54,14 +69,30 @@ type lineKey struct {
 // keepsRoom reports whether a line's tasks may have to wait although there is room for them.
 func (k lineKey) keepsRoom() bool { return k.resting || k.adopted }
 
+// needsMoreThan reports whether a line can find no room where another, whose turn came before, has found none.
+func (k *lineKey) needsMoreThan(other lineKey) bool {
+	return k.exceeds(other.Demand) && (other.rerun || !k.rerun)
+}
+
 // ready reports whether a task waits only for room.
 func (t *task) ready() bool { return t.line != nil && !t.line.resting }
 
 // A line is a heap, whose first task is the next to start.
 type line struct {
 	lineKey
-	tasks []*task
-	stuck bool // The cell had no room for it, when it was last tried.
+	team      *team
+	tasks     []*task
+	stuck     bool // The cell had no room for it, when it was last tried.
+	overQuota bool // It was not tried, for that reason.
+
+	short      bool // It has found no free room, at some time.
+	shortSince time.Duration
+}
+
+func (l *line) noteShortage(now time.Duration) {
+	if !l.short {
+		l.short, l.shortSince = true, now
+	}
 }
 
 func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
@@ -69,7 +100,7 @@ func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
 func (q queue) add(t *task, resting bool) {
 	key := lineKey{t.demand(), t.Runs > 0, t.adopted, resting}
 	if q.lines[key] == nil {
-		q.lines[key] = &line{lineKey: key}
+		q.lines[key] = &line{lineKey: key, team: t.board().team(key.Team)}
 	}
 	heap.Push(q.lines[key], t)
 }
@@ -91,24 +122,40 @@ func (b *Board) dequeue(t *task) {
 // inOrder returns the lines in the order of their first tasks.
 func (q queue) inOrder() []*line { return slices.SortedFunc(maps.Values(q.lines), compareLines) }
 
-// compareLines puts checkout before batch, and then goes by priority.
+// byTeam returns each team's lines in order, and the teams in the order of their first lines. An offer changes its team's
+// share, and so the turn of all its lines.
+func (q queue) byTeam() [][]*line {
+	teams := map[*team][]*line{}
+	for _, l := range q.lines {
+		teams[l.team] = append(teams[l.team], l)
+	}
+	for _, lines := range teams {
+		slices.SortFunc(lines, compareLines)
+	}
+	return slices.SortedFunc(maps.Values(teams), compareTeams)
+}
+
+func compareTeams(a, b []*line) int { return compareLines(a[0], b[0]) }
+
+// compareLines goes by urgency. Among equals, tasks that have run before are first, and then the team that has the least
+// of the cell, by the resource of which it has the most. That is dominant resource fairness.
 func compareLines(a, b *line) int {
-	if order := cmp.Or(oneIf(b.Pool == cell.PoolCheckout)-oneIf(a.Pool == cell.PoolCheckout), b.Priority-a.Priority); order != 0 {
+	if order := cmp.Or(b.urgency()-a.urgency(), oneIf(b.rerun)-oneIf(a.rerun), cmp.Compare(a.team.share, b.team.share)); order != 0 {
 		return order
 	}
 	return compareTurns(a.tasks[0], b.tasks[0])
 }
 
-// reorderFirst puts some lines in order again, after a task has left the first.
-func reorderFirst(lines []*line) []*line {
-	first, rest := lines[0], lines[1:]
-	if len(first.tasks) == 0 {
+// reorderFirst puts some items in order again, after a change to the first. It drops that one if it is done.
+func reorderFirst[T any](items []T, done bool, compare func(a, b T) int) []T {
+	first, rest := items[0], items[1:]
+	if done {
 		return rest
 	}
-	ahead, _ := slices.BinarySearchFunc(rest, first, compareLines)
-	copy(lines, rest[:ahead])
-	lines[ahead] = first
-	return lines
+	ahead, _ := slices.BinarySearchFunc(rest, first, compare)
+	copy(items, rest[:ahead])
+	items[ahead] = first
+	return items
 }
 
 // compareTurns puts a task that has lost its place before one that never had any.

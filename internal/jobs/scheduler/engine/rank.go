@@ -23,10 +23,7 @@ func newCandidate(n *node) candidate {
 	return candidate{node: n, free: n.free(), perCPU: 1 / float64(all.CPU), perMemory: 1 / float64(all.Memory), domain: n.domainID}
 }
 
-func (c *candidate) take(needs job.Resources, tasks int) {
-	c.free.CPU -= job.CPU(tasks) * needs.CPU
-	c.free.Memory -= job.Bytes(tasks) * needs.Memory
-}
+func (c *candidate) take(needs job.Resources, tasks int) { c.free = minus(c.free, times(needs, tasks)) }
 
 // A rank says how well a node suits a task.
 type rank struct {
@@ -44,11 +41,15 @@ func (r rank) beats(other rank) bool {
 	return r.spare > other.spare
 }
 
+func (p *part) keepsApart() bool {
+	return len(p.onNode) > 0 && (p.Spec.Kind == job.Service || slices.Contains(p.Spec.Spread, job.OverDomains))
+}
+
 // best picks the node that has the most to spare. The copies of a service, and the
 // tasks of a job that asks for it, first keep away from each other.
 func best(candidates []candidate, p *part, d Demand) (chosen *candidate) {
 	needs := d.Needs
-	apart := len(p.onNode) > 0 && (p.Spec.Kind == job.Service || slices.Contains(p.Spec.Spread, job.OverDomains))
+	apart := p.keepsApart()
 	var top rank
 	for i := range candidates {
 		c := &candidates[i]

@@ -66,9 +66,10 @@ func (t *task) noteRoomElsewhere(roundTrip time.Duration) {
 	t.passBy = t.board().now + max(0, patience-3*roundTrip)
 }
 
-// lost reports whether a task is queued because its node, or its cell, lost it.
+// lost reports whether a task is queued because its node, or its cell, lost it. Nothing is promised of when a
+// preemptible task runs again, so it never counts.
 func (t *task) lost() bool {
-	return t.State == queued && t.Runs > 0 && (t.Lost || t.ExitCode == nil) && t.wanted()
+	return t.State == queued && t.Runs > 0 && (t.Lost || t.ExitCode == nil) && t.wanted() && !t.part.Spec.Preemptible
 }
 
 func (t *task) overdue() bool { return t.lost() && t.passBy != 0 && t.board().now >= t.passBy }

@@ -21,6 +21,8 @@ type Shard struct {
 	leases   int
 	held     int // See Board.held.
 	updating map[string]bool
+	scaling  map[string]bool // Services that have had a job.Scale.
+	timed    map[string]bool // Jobs that KeepTime may have to look at.
 	owing    map[string]bool // Jobs that may have something for another shard.
 
 	sharedWith map[ShardID]map[string]bool // The names of jobs, by peer, so that no RecordsQuery looks at every job.
@@ -99,7 +101,7 @@ func (b *Board) Open(id ShardID, spanEpoch fleet.Epoch, reopenings uint32, rows 
 	d := &Shard{
 		ID: id, board: b, confirmed: never,
 		parts: map[string]*part{}, owing: map[string]bool{}, updating: map[string]bool{}, dirty: map[row]bool{},
-		sharedWith: map[ShardID]map[string]bool{},
+		scaling: map[string]bool{}, timed: map[string]bool{}, sharedWith: map[ShardID]map[string]bool{},
 	}
 	if err := d.decode(rows); err != nil {
 		return nil, err
@@ -128,6 +130,15 @@ func (d *Shard) inOrder() []*part {
 		parts = append(parts, d.parts[name])
 	}
 	return parts
+}
+
+// namesOf returns, in order, those of some jobs that pass a test. It strikes the others off. It returns none while no task can start.
+func (d *Shard) namesOf(jobs map[string]bool, test func(*part) bool) []string {
+	maps.DeleteFunc(jobs, func(name string, _ bool) bool { return d.parts[name] == nil || !test(d.parts[name]) })
+	if len(jobs) == 0 || !d.active() {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(jobs))
 }
 
 func (d *Shard) newPart() *part {
@@ -207,7 +218,7 @@ func (b *Board) sweep() {
 			keep = keepCrowded
 		}
 		for name, p := range d.parts { // The order leaves no trace.
-			if p.Ended == 0 || b.wall.Sub(p.Ended) < keep || d.owing[name] || d.left {
+			if p.Ended == 0 || b.wall.Sub(p.Ended) < keep || d.owing[name] || d.left || p.isTimed() {
 				continue
 			}
 			d.forget(p)

@@ -27,11 +27,12 @@ type Want struct {
 	Count int  `json:"count"`
 	Ready bool `json:"ready,omitempty"` // They could take the room at once.
 
-	rerun bool // See lineKey.
+	Rerun    bool `json:"rerun,omitempty"`    // They have run before.
+	Preempts bool `json:"preempts,omitempty"` // They may take the room of preemptible tasks, and their own cell has none.
 }
 
 // kind is the same for wants that may be added up.
-func (w Want) kind() lineKey { return lineKey{Demand: w.Demand, rerun: w.rerun} }
+func (w Want) kind() lineKey { return lineKey{Demand: w.Demand, rerun: w.Rerun} }
 
 // Room is a cell's answer to a Want.
 type Room struct {
@@ -61,9 +62,9 @@ func (b *Board) Wants(to string, routes Routes) []Want {
 	var ready, delayed []Want
 	for _, l := range b.queue.inOrder() {
 		if l.stuck {
-			count := l.readyFor(to, routes)
-			ready = append(ready, Want{Demand: l.Demand, Count: count, Ready: true, rerun: l.rerun})
-			delayed = append(delayed, Want{Demand: l.Demand, Count: len(l.tasks) - count, rerun: l.rerun})
+			count, preempts := l.readyFor(to, routes), l.short && b.now >= b.preemptsFrom(l)
+			ready = append(ready, Want{Demand: l.Demand, Count: count, Ready: true, Rerun: l.rerun, Preempts: preempts})
+			delayed = append(delayed, Want{Demand: l.Demand, Count: len(l.tasks) - count, Rerun: l.rerun, Preempts: preempts})
 		}
 	}
 	return append(b.chooseWants(ready), b.chooseWants(delayed)...)
@@ -126,7 +127,7 @@ func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
 			if i >= stuck {
 				wants[i].Count++
 			} else if i < 0 && len(wants) < stuck+maxWants {
-				wants = append(wants, Want{Demand: demand, Count: 1})
+				wants = append(wants, Want{Demand: demand, Count: 1, Rerun: true})
 			}
 		}
 	}
@@ -138,6 +139,7 @@ func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
 func smallestOf(wants []Want) (smallest []Want) {
 	left := slices.SortedFunc(slices.Values(wants), func(a, b Want) int {
 		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Untrusted)-oneIf(b.Untrusted), oneIf(a.Image)-oneIf(b.Image),
+			oneIf(a.Preemptible)-oneIf(b.Preemptible), oneIf(a.AnyPool)-oneIf(b.AnyPool),
 			cmp.Compare(a.Needs.CPU, b.Needs.CPU), cmp.Compare(a.Needs.Memory, b.Needs.Memory))
 	})
 	for len(left) > 0 && len(smallest) < maxWants {
@@ -160,14 +162,22 @@ func smallestOf(wants []Want) (smallest []Want) {
 func (b *Board) Rooms(wants []Want) []Room {
 	rooms, room := make([]Room, len(wants)), b.roomForGuests()
 	room.dropClaims(func(d Demand) bool { return slices.ContainsFunc(wants, func(w Want) bool { return w.Demand == d }) })
-	closed := b.closedToGuests()
+	full, least, searches := b.closedToGuests(), b.leastYielding(), 0
 	for i, w := range wants {
 		if !b.couldServe(w.Demand) {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
-		if !closed {
-			rooms[i].Count = fill(room.openTo(w.Demand), w.Demand, w.Count)
+		if full {
+			continue
+		}
+		r := &rooms[i]
+		for _, pool := range w.pools() {
+			r.Count += fill(room.openTo(w.in(pool), w.Rerun), w.Demand, w.Count-r.Count)
+		}
+		if w.Preempts && r.Count < w.Count && w.urgency() >= least && searches < maxWants {
+			searches++
+			r.Count += b.fillByPreempting(w.Demand, w.Count-r.Count)
 		}
 	}
 	return rooms
@@ -182,7 +192,7 @@ func (b *Board) closedToGuests() bool {
 // measure counts the nodes that could be lent, and those not yet heard from, unless their peers refuse the job's submitter.
 func (b *Board) measure(d Demand) (r Room) {
 	for _, n := range b.nodes {
-		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.Pool || n.ownPool == cell.PoolBatch) {
+		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.poolOn(n) || n.ownPool == cell.PoolBatch) {
 			r.Fits = r.Fits || covers(all, d.Needs) && n.admits(d)
 			r.Unreported = r.Unreported || n.fitness == job.Fitness{}
 			r.TrustedOnly = r.TrustedOnly || covers(all, d.Needs) && n.refusal(d) == trustedOnly

@@ -14,7 +14,7 @@ import (
 const PageSize = 1000
 
 func (p *part) page(from int) []*task {
-	end := min(from+PageSize, p.Spec.Count, len(p.tasks))
+	end := min(from+PageSize, p.size(), len(p.tasks))
 	return p.tasks[min(max(from, 0), max(end, 0)):max(end, 0)]
 }
 
@@ -32,7 +32,7 @@ func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
 	node, _ := t.lastNode()
 	s := adminapi.TaskStatus{
 		Index: t.index, State: t.publicState(), Cell: t.Cell, Node: node, LeaseEpoch: t.Epoch, Reason: t.Reason,
-		Runs: t.Runs, Failures: t.Failures, ExitCode: t.ExitCode, Version: t.Version,
+		Runs: t.Runs, Failures: t.Failures, Preemptions: t.Preemptions, ExitCode: t.ExitCode, Version: t.Version,
 	}
 	if t.FailedStarts > 0 && (t.lease == nil || !t.lease.hasSettled) {
 		s.FailedStarts, s.LastFailure = t.FailedStarts, t.Reason
@@ -63,7 +63,7 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 	}
 	switch {
 	case l.healthy():
-		s.Healthy, s.HealthyFor = true, adminapi.MillisOf(now-l.healthyAt)
+		s.Healthy, s.HealthyFor, s.Load = true, adminapi.MillisOf(now-l.healthyAt), l.report.Load
 	case now-n.heard >= SilentAfter:
 		s.Reason = fmt.Sprintf("%s is silent; the task is queued again in %v", n.name, (l.renewed + job.LeaseWait - now).Round(time.Second))
 	case l.notice != "":
@@ -78,12 +78,16 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 // waitsFor says what a queued task waits for, unless that is only room.
 func (t *task) waitsFor() string {
 	switch b, d := t.board(), t.part.shard; {
+	case t.part.Held:
+		return t.part.whyHeld()
 	case d.Waiting():
 		return d.explainWait()
 	case t.Stopping:
 		return "it is still stopping in " + t.Cell
 	case !t.here():
 		return "it is on its way to another cell"
+	case t.lease != nil && !t.lease.node.hasRoomFor(t.lease):
+		return "it waits for preemptible tasks to leave " + t.lease.node.name
 	case t.lease != nil:
 		return "it is offered to " + t.lease.node.name
 	case !t.ready():
@@ -124,17 +128,18 @@ func (d *Shard) Status(req adminapi.JobRequest, others []Account, reach Reach) (
 	s = adminapi.JobStatus{
 		JobSummary: a.Total(reach), Spec: p.Spec, Version: p.versions[0].digest, Updating: len(p.Older) > 0,
 		Tasks: p.fillIn(req.From, &a, reach), Silent: reach.Silent, RolledBack: p.RolledBack,
+		RolledBackBy: p.RolledBackBy, Phase: p.phase(), Versions: p.describeHistory(),
 	}
 	s.Submitter, s.ByAdmin = p.Spec.Delegation.Submitter, p.Spec.Delegation.Admin
 	s.Tables = p.Spec.Delegation.Tables
 	s.Spec.Delegation = job.Delegation{} // The spec can then be submitted again as it is.
-	if next := req.From + PageSize; next < p.Spec.Count && p.Final == nil {
+	if next := req.From + PageSize; next < p.size() && p.Final == nil {
 		s.Next = next
 	}
 	if len(a.Nodes) < maxNodes {
 		s.Nodes = slices.Compact(slices.Sorted(slices.Values(a.Nodes)))
 	}
-	s.Reason = p.reason(s.Tasks)
+	s.Reason, s.Runs = p.reason(s.Tasks), p.describeRuns(s.State)
 	return s, nil
 }
 
@@ -183,6 +188,9 @@ func (p *part) reason(tasks []adminapi.TaskStatus) string {
 		return "stopping: " + p.Reason + "; " + p.shard.explainWait()
 	case stopping:
 		return "stopping: " + p.Reason
+	}
+	if p.phase() == adminapi.Paused {
+		return "its canaries are healthy, and the update waits for `cellstone job promote` or `cellstone job rollback`"
 	}
 	if t, found := p.awaitedByUpdate(tasks); found {
 		return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, fmt.Sprint("it has yet to be healthy for ", p.Spec.Update.Settle)))

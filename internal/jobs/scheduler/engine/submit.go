@@ -43,6 +43,7 @@ func (d *Shard) submit(req adminapi.SubmitRequest) (change string, err error) {
 	case p.Ended != 0:
 		j := d.newJob(req)
 		j.Reused = true
+		p.keepLastRun()
 		p.follow(j)
 		return adminapi.JobCreated, nil
 	case p.Outcome != "":
@@ -69,11 +70,14 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	if _, repeated := p.firstAnswer(req); repeated {
 		return true
 	}
-	if p.Outcome == "" && (p.RolledBack != "" || p.FileCount != nil && !p.keepsCount(spec)) {
+	if p.Outcome == "" && (p.RolledBack != "" || p.RolledBackBy != "" || p.FileCount != nil && !p.keepsCount(spec)) {
 		return false // Whatever the file has, it ends those.
 	}
 	if p.keepsCount(spec) {
 		spec.Count = p.Spec.Count
+	}
+	if spec.Schedule != nil && p.Next == 0 { // It has been stopped, perhaps between two runs.
+		return false
 	}
 	return sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
@@ -115,7 +119,7 @@ func sameSpec(a, b job.Spec) bool {
 func (d *Shard) newJob(req adminapi.SubmitRequest) Job {
 	return Job{
 		Spec: req.Spec, Head: d.ID, Serial: d.epochAfter(d.header.Last), Revision: 1,
-		RequestID: req.RequestID, Change: adminapi.JobCreated, Submitted: d.board.wall,
+		RequestID: req.RequestID, Change: adminapi.JobCreated, Submitted: d.board.wall, Timing: d.firstTiming(req.Spec),
 	}
 }
 
@@ -131,29 +135,45 @@ func UnknownJob(name string) error {
 	return adminapi.Errorf(adminapi.NotFound, adminapi.CodeUnknownJob, "there is no job named %q", name).Advise("`cellstone job list` shows the jobs.")
 }
 
-// Stop ends a job, unless it is ending already.
+// Stop ends a job and its schedule, unless they are ending already.
 func (d *Shard) Stop(name string) error {
 	p, err := d.head(name)
-	if err == nil && p.Outcome == "" {
+	if err == nil && (p.Outcome == "" || p.Next != 0) {
 		j := p.Job
-		j.Outcome, j.Reason = adminapi.Stopped, "the job was stopped"
+		if j.Next = 0; j.Outcome == "" {
+			j.Outcome, j.Reason = adminapi.Stopped, "the job was stopped"
+		}
 		p.revise(j)
 	}
 	return err
 }
 
-// Scale sets the number of a service's tasks.
-func (d *Shard) Scale(name string, count int) error {
+// runningService returns the head of a service that is to be scaled, say.
+func (d *Shard) runningService(name, changed string) (*part, error) {
 	p, err := d.head(name)
 	switch {
 	case err != nil:
-		return err
-	case count < 0 || count > job.MaxCount:
-		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a service has 0 to %d tasks, not %d", job.MaxCount, count)
+		return nil, err
 	case p.Spec.Kind != job.Service:
-		return adminapi.Errorf(adminapi.Invalid, "not_a_service", "%s is a batch job, and only a service can be scaled", name)
+		return nil, adminapi.Errorf(adminapi.Invalid, "not_a_service", "%s is a batch job, and only a service can be %s", name, changed)
 	case p.Outcome != "":
-		return adminapi.Errorf(adminapi.Refused, "job_ended", "%s has been stopped", name).Advise("`cellstone job run` starts it again.")
+		return nil, adminapi.Errorf(adminapi.Refused, "job_ended", "%s has been stopped", name).Advise("`cellstone job run` starts it again.")
+	}
+	return p, nil
+}
+
+// Scale sets the number of a service's tasks.
+func (d *Shard) Scale(name string, count int) error {
+	if count < 0 || count > job.MaxCount {
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a service has 0 to %d tasks, not %d", job.MaxCount, count)
+	}
+	p, err := d.runningService(name, "scaled")
+	switch {
+	case err != nil:
+		return err
+	case p.Spec.Scale.Clamp(count) != count:
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "%s scales by its load, from %d to %d tasks", name, p.Spec.Scale.Min, p.Spec.Scale.Max).
+			Advise("Change `scale` in its file.")
 	case p.Spec.Count == count:
 		return nil
 	}

@@ -30,6 +30,10 @@ type Task struct {
 	// Stopping says that the shard's last home may still be renewing the last lease. See release.go.
 	Stopping bool `json:"stopping,omitempty"`
 
+	// Yielding says that the present lease has had notice to give way. Preemptions counts the runs that have ended so.
+	Yielding    bool `json:"yielding,omitempty"`
+	Preemptions int  `json:"preemptions,omitempty"`
+
 	// These are of the last lease.
 	Epoch   job.LeaseEpoch `json:"epoch,omitempty"`
 	Granted job.GrantTime  `json:"granted,omitempty"`
@@ -87,7 +91,7 @@ type task struct {
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }
 func (t *task) board() *Board  { return t.part.shard.board }
 func (t *task) here() bool     { return t.In == t.part.place() }
-func (t *task) wanted() bool   { return t.part.Outcome == "" && t.index < t.part.Spec.Count }
+func (t *task) wanted() bool   { return t.part.Outcome == "" && t.index < t.part.size() }
 func (t *task) saved() bool    { return t.changed <= t.part.shard.saved }
 
 func (t Task) over() bool { return t.State.ended() && t.In == 0 }
@@ -138,8 +142,13 @@ func (t *task) reconcile() {
 		t.become(stopped)
 		t.reconcile()
 	case t.State == stopped && t.wanted(): // Its service has grown again.
-		t.become(queued)
+		next := t.Task
+		next.State, next.FailedStarts = queued, 0
+		t.set(next)
 		t.reconcile()
+	case t.State == queued && t.part.Held:
+	case t.State == queued && t.misplaced():
+		t.move()
 	case t.State == queued:
 		t.enqueue()
 	case !t.part.isHead():
@@ -163,7 +172,7 @@ func (t *task) enqueue() {
 
 // keepPlace is for a task that may not start yet, whatever room there is.
 func (t *task) keepPlace() {
-	if t.State == queued && t.wanted() {
+	if t.State == queued && t.wanted() && !t.part.Held {
 		t.board().queue.add(t, true)
 	}
 }
@@ -205,6 +214,7 @@ func (t *task) finish(r job.Report) {
 	b.release(l)
 	next.State, next.Reason, next.ExitCode = queued, r.Reason[:min(len(r.Reason), maxReason)], nil
 	next.Lost = r.Outcome == job.Lost
+	next.Yielding, next.Preemptions = false, t.Preemptions+oneIf(t.Yielding && (next.Lost || r.Outcome == job.Stopped))
 	if r.ExitCode >= 0 {
 		next.ExitCode = &r.ExitCode
 	}

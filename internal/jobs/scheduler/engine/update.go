@@ -17,6 +17,53 @@ const (
 	maxEarly = 2048
 )
 
+// An update is a state machine. Roll makes every move but those that a command names.
+//
+//	job run --> Canary <--> Paused --job promote--> Rolling --> done
+//	job run, with no canary ----------------------> Rolling
+//	job rollback, or tasks that keep failing -----> Rolling, to the version before
+
+// A gate is the stored part of an update's phase. It is empty for an update without canaries.
+type gate string
+
+const (
+	gateCanary   gate = "canary"
+	gatePaused   gate = "paused"
+	gatePromoted gate = "promoted" // It outlasts the update, so that a promotion is safe to repeat.
+)
+
+func (j *Job) phase() adminapi.UpdatePhase {
+	switch {
+	case len(j.Older) == 0 || j.Outcome != "":
+		return ""
+	case j.Gate == gateCanary:
+		return adminapi.Canary
+	case j.Gate == gatePaused:
+		return adminapi.Paused
+	}
+	return adminapi.Rolling
+}
+
+func (j *Job) gated() bool { return j.Gate == gateCanary || j.Gate == gatePaused }
+
+// Promote lets an update go on past its canaries.
+func (d *Shard) Promote(name string) error {
+	p, err := d.runningService(name, "promoted")
+	switch {
+	case err != nil || p.Gate == gatePromoted:
+		return err
+	case p.Gate == gateCanary:
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the canaries of %s have yet to be healthy", name).
+			Advise("`cellstone job status %s` says why.", name)
+	case p.Gate != gatePaused:
+		return adminapi.Errorf(adminapi.Refused, "no_canary", "no update of %s waits at a canary", name).Advise("`cellstone job history %s` shows its updates.", name)
+	}
+	j := p.Job
+	j.Gate = gatePromoted
+	p.revise(j)
+	return nil
+}
+
 // update changes a service. A new template reaches its tasks through Roll.
 func (p *part) update(req adminapi.SubmitRequest) error {
 	j, spec := p.Job, req.Spec
@@ -24,38 +71,64 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change its pool or its region").
 			Advise("Run it under another name, and then stop %s.", spec.Name)
 	}
+	if spec.Preemptible != j.Spec.Preemptible {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change whether it is preemptible").
+			Advise("Run it under another name, and then stop %s.", spec.Name)
+	}
 	if j.keepsCount(spec) {
-		spec.Count = j.Spec.Count
+		spec.Count = spec.Scale.Clamp(j.Spec.Count)
 	} else {
 		j.FileCount = nil
 	}
 	if j.Spec.Count == 0 {
 		j.endUpdate() // There is no task to keep in service, so no old version is started again.
 	} else if spec.Digest() != p.versions[0].digest {
-		j.beginUpdate(spec)
+		j.beginUpdate(spec, spec.Update.Canary > 0)
+	} else if j.gated() && spec.Update.Canary == 0 {
+		j.Gate = ""
 	}
 	if len(j.Older) > maxStages {
-		return adminapi.Errorf(adminapi.Refused, "too_many_updates", "%s is running %d versions already", spec.Name, maxStages)
+		return tooManyUpdates(spec.Name)
 	}
-	j.Spec, j.RequestID, j.Change, j.RolledBack = spec, req.RequestID, adminapi.JobUpdated, ""
+	j.Spec, j.RequestID, j.Change, j.RolledBack, j.RolledBackBy = spec, req.RequestID, adminapi.JobUpdated, "", ""
+	before := p.Job
+	if digest := spec.Digest(); digest != p.versions[0].digest {
+		last := p.versions[len(p.versions)-1]
+		p.Fallback = &fallback{From: digest, Template: *last.Template, Weight: last.weight}
+	}
 	p.revise(j)
+	p.noteVersion(before, adminapi.JobUpdated)
 	return nil
 }
 
-// keepsCount reports whether a file leaves in force the count that a scaling has set.
-func (j Job) keepsCount(file job.Spec) bool { return j.FileCount != nil && *j.FileCount == file.Count }
+func tooManyUpdates(name string) error {
+	return adminapi.Errorf(adminapi.Refused, "too_many_updates", "%s is running %d versions already", name, maxStages)
+}
+
+// keepsCount reports whether a file leaves in force the count that a scaling, or the load, has set.
+func (j Job) keepsCount(file job.Spec) bool {
+	return file.Scale != nil || j.FileCount != nil && *j.FileCount == file.Count
+}
 
 // beginUpdate gives the job a new spec. Its tasks go on with the templates that they have, until Roll reaches them.
-func (j *Job) beginUpdate(spec job.Spec) {
+func (j *Job) beginUpdate(spec job.Spec, canaries bool) {
 	last := j.newest()
 	if len(j.Older) == 0 {
 		last.Below = job.MaxCount
 	}
 	j.Spec, j.Updated, j.Early, j.Stranded, j.Older = spec, 0, nil, 0, slices.Concat([]Stage{last}, j.Older)
-	j.roll(oneIf(spec.Update.Parallel >= spec.Count)*spec.Count, nil) // If all may be down at once, their health does not matter.
+	if j.Extra, j.Gate = 0, ""; canaries {
+		j.Gate = gateCanary
+	}
+	allAtOnce := spec.Update.Parallel >= spec.Count && spec.Update.Surge == 0 && !canaries // Their health then does not matter.
+	j.roll(oneIf(allAtOnce)*spec.Count, nil)
 }
 
-func (j *Job) endUpdate() { j.Updated, j.Early, j.Stranded, j.Older = 0, nil, 0, nil }
+func (j *Job) endUpdate() {
+	if j.Updated, j.Early, j.Stranded, j.Older, j.Extra = 0, nil, 0, nil, 0; j.gated() {
+		j.Gate = ""
+	}
+}
 
 // newest returns the stage of Spec's template, during an update.
 func (j *Job) newest() Stage {
@@ -92,42 +165,98 @@ func (d *Shard) Updating() []string {
 }
 
 // Roll takes an update as far as it may go, given the status of its tasks in order, from the first. It returns false if it
-// needs to see more of them. Tasks that are down are replaced first, and a healthy one only while fewer than
-// Update.Parallel are out of service. Those that wait for the room which the update frees do not count.
+// needs to see more of them.
 func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
 	p := d.parts[name]
 	if p == nil || len(p.Older) == 0 {
 		return true
 	}
-	j := p.Job
-	tasks = tasks[:min(len(tasks), j.Spec.Count)]
-	replacing, down := p.outOfService(tasks)
-	if p.rollBackIfFailing(replacing) {
-		return true
-	}
-	// A task that the update has stopped itself must count even if it finds no room, or the update could stop them all.
-	allowed := j.Spec.Update.Parallel - len(replacing) + min(j.Stranded, countWithNoRoom(replacing))
+	s := p.survey(tasks)
 	switch {
-	case allowed <= 0:
+	case p.rollBackIfFailing(slices.Concat(s.replacing, s.extra)):
 		return true
-	case len(tasks) < j.Spec.Count:
+	case s.allowed <= 0 && p.Extra == 0 && p.Spec.Update.Surge == 0 && !p.gated():
+		return true
+	case len(tasks) < p.size():
 		return false
-	case !slices.ContainsFunc(tasks, p.unsettled):
+	}
+	j := p.Job
+	switch {
+	case j.gated():
+		p.tryCanaries(&j, s)
+	case !slices.ContainsFunc(s.own, p.unsettled):
 		j.endUpdate()
-		p.revise(j)
-		return true
+	case j.Spec.Update.Surge > 0:
+		p.surge(&j, s)
+	default:
+		j.Extra = 0
+		p.replace(&j, s, s.allowed, s.allowed-len(s.down))
 	}
-	if len(j.Early) >= maxEarly {
-		down = nil
-	}
-	j.roll(p.nextTurn(tasks, down, allowed-len(down)), p.firstToReplace(down, min(allowed, maxEarly)))
-	if p.shrinks() {
-		j.Stranded += countWithNoRoom(slices.DeleteFunc(down, func(t adminapi.TaskStatus) bool { return !j.newest().has(t.Index) }))
-	}
-	if j.Updated > p.Updated || len(j.Early) > len(p.Early) {
+	if j.Updated > p.Updated || len(j.Early) > len(p.Early) || len(j.Older) == 0 || j.Extra != p.Extra || j.Gate != p.Gate {
 		p.revise(j)
 	}
 	return true
+}
+
+// A survey sorts the tasks of a service that is being updated.
+type survey struct {
+	own, extra      []adminapi.TaskStatus
+	replacing, down []adminapi.TaskStatus // Of own. See outOfService.
+
+	// allowed is how many more may be replaced at once. Those that wait for the room which the update frees do not count.
+	allowed int
+}
+
+func (p *part) survey(tasks []adminapi.TaskStatus) (s survey) {
+	s.own, s.extra = p.split(tasks)
+	s.replacing, s.down = p.outOfService(s.own)
+	// A task that the update has stopped itself must count even if it finds no room, or the update could stop them all.
+	s.allowed = cmp.Or(p.Spec.Update.Surge, p.Spec.Update.Parallel) - len(s.replacing) + min(p.Stranded, countWithNoRoom(s.replacing))
+	if len(p.Early) >= maxEarly {
+		s.down = nil
+	}
+	return s
+}
+
+func (p *part) split(tasks []adminapi.TaskStatus) (own, extra []adminapi.TaskStatus) {
+	for _, t := range tasks {
+		if t.Index < p.Spec.Count {
+			own = append(own, t)
+		} else if t.Index < p.size() {
+			extra = append(extra, t)
+		}
+	}
+	return own, extra
+}
+
+// tryCanaries is the step of the phases Canary and Paused. With a surge the canaries are extra tasks, and no other is touched.
+func (p *part) tryCanaries(j *Job, s survey) {
+	wanted, canaries := min(j.Spec.Update.Canary, j.Spec.Count), s.extra
+	if j.Extra = wanted; j.Spec.Update.Surge == 0 {
+		j.Extra, canaries = 0, slices.DeleteFunc(slices.Clone(s.own), func(t adminapi.TaskStatus) bool { return !p.newest().has(t.Index) })
+		allowed := min(s.allowed, wanted-len(canaries))
+		p.replace(j, s, allowed, allowed-len(s.down))
+	}
+	if j.Gate = gateCanary; len(canaries) >= wanted && !slices.ContainsFunc(canaries, p.unsettled) {
+		j.Gate = gatePaused
+	}
+}
+
+// surge is the step of the phase Rolling that stops a healthy task only while an extra one stands in for it.
+func (p *part) surge(j *Job, s survey) {
+	if slices.ContainsFunc(s.own, func(t adminapi.TaskStatus) bool { return p.versionFor(t.Index).digest != p.versions[0].digest }) {
+		j.Extra = max(j.Extra, min(j.Spec.Update.Surge, j.Spec.Count))
+	}
+	ready := len(slices.DeleteFunc(slices.Clone(s.extra), p.unsettled))
+	p.replace(j, s, s.allowed, min(s.allowed, ready-len(s.replacing))-len(s.down))
+}
+
+// replace gives the new template to so many of the tasks that are down, and to so many others, in order.
+func (p *part) replace(j *Job, s survey, down, others int) {
+	j.roll(p.nextTurn(s.own, s.down, others), p.firstToReplace(s.down, min(down, maxEarly)))
+	if p.shrinks() {
+		j.Stranded += countWithNoRoom(slices.DeleteFunc(slices.Clone(s.down), func(t adminapi.TaskStatus) bool { return !j.newest().has(t.Index) }))
+	}
 }
 
 func countWithNoRoom(tasks []adminapi.TaskStatus) (count int) {
@@ -200,8 +329,9 @@ func (p *part) awaitedByUpdate(tasks []adminapi.TaskStatus) (t adminapi.TaskStat
 	if len(p.Older) == 0 {
 		return t, false
 	}
-	replacing, down := p.outOfService(tasks)
-	tasks = slices.Concat(replacing, down, tasks)
+	own, extra := p.split(tasks)
+	replacing, down := p.outOfService(own)
+	tasks = slices.Concat(extra, replacing, down, own)
 	if i := slices.IndexFunc(tasks, p.unsettled); i >= 0 {
 		return tasks[i], true
 	}

@@ -27,6 +27,7 @@ type Chronicle struct {
 	records   []fleet.Span // Every one that a cell has stored, in order of appearance.
 	writes    []*Write
 	acked     map[reign][]*answer // By the attempt that ran, oldest first.
+	confirmed map[loggedPart]kv.Timestamp
 	openings  []opening
 	failovers failovers
 	overLimit error // The first write that a lag limit should have refused.
@@ -48,7 +49,7 @@ type opening struct {
 
 // New returns an empty Chronicle.
 func New() *Chronicle {
-	return &Chronicle{Map: new(fleet.Map), acked: map[reign][]*answer{}, failovers: newFailovers()}
+	return &Chronicle{Map: new(fleet.Map), acked: map[reign][]*answer{}, confirmed: map[loggedPart]kv.Timestamp{}, failovers: newFailovers()}
 }
 
 // Learn takes a map that a cell has stored, and returns the records that are news.
@@ -201,6 +202,28 @@ func (c *Chronicle) Logged(entries []byte) {
 	for _, w := range c.marked(entries) {
 		w.logged = true
 	}
+}
+
+// A loggedPart is a keeper's part of an epoch, by the bounds in its home.
+type loggedPart struct {
+	bounds keyspace.Bounds
+	epoch  fleet.Epoch
+}
+
+// Confirmed notes how far a keeper tells its home that it has stored some bounds.
+func (c *Chronicle) Confirmed(bounds keyspace.Bounds, epoch fleet.Epoch, through kv.Timestamp) {
+	part := loggedPart{bounds, epoch}
+	c.confirmed[part] = max(c.confirmed[part], through)
+}
+
+// keeperHas reports whether a keeper has both received a write and confirmed its entry.
+func (c *Chronicle) keeperHas(ack *answer) bool {
+	for part, through := range c.confirmed {
+		if part.epoch == ack.span.Epoch && part.bounds.Contains(ack.span.Home.Table, ack.List.Position) && ack.clock <= through {
+			return ack.Write.logged
+		}
+	}
+	return false
 }
 
 // A Loss counts the writes that failovers dropped, of those that anyone was shown.

@@ -143,6 +143,8 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 		return nil
 	case a.Write.WaitRemote && !c.gaveUpLogs(a, r):
 		return fmt.Errorf("it had waited for the standby: %v", a)
+	case a.Write.WaitRemote && !f.salvaged[it] && !slices.ContainsFunc(c.keepersOf(a), func(k fleet.Keeper) bool { return f.unreadable[k.Cell] }):
+		return fmt.Errorf("it had waited, and no keeper's salvage lists it: %v", a)
 	case a.clock <= r.Cut:
 		return fmt.Errorf("it is within the cut, %d: %v", r.Cut, a)
 	}
@@ -161,12 +163,22 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 	return nil
 }
 
-// gaveUpLogs reports whether an operator let a failover go ahead without the keepers of an answer's epoch.
+// gaveUpLogs reports whether an operator let a failover go ahead without the keeper that had confirmed a write.
 func (c *Chronicle) gaveUpLogs(a *answer, r fleet.RetiredCopy) bool {
 	retired := func(s fleet.Span) bool {
 		return a.List.In(s) && slices.ContainsFunc(s.RetiredLogs, func(log fleet.RetiredLog) bool { return log.Epoch == r.Epoch })
 	}
-	return c.failovers.unbounded[r.Cell] && r.Fence == 0 && slices.ContainsFunc(c.records, retired)
+	return c.failovers.unbounded[r.Cell] && r.Fence == 0 && c.keeperHas(a) && slices.ContainsFunc(c.records, retired)
+}
+
+// keepersOf returns those that could confirm writes at any time in an answer's epoch.
+func (c *Chronicle) keepersOf(a *answer) (keepers []fleet.Keeper) {
+	for _, s := range c.records {
+		if a.List.In(s) && reignOf(s) == reignOf(a.span) {
+			keepers = append(keepers, s.WithoutCandidate().Keepers()...)
+		}
+	}
+	return keepers
 }
 
 // checkRuns checks that what each new home lacks is one run of writes, no longer than
@@ -177,7 +189,7 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 		chain
 		by fleet.FailoverID
 
-		// A span whose keeper's tail took it beyond its stream has a prefix of its own.
+		// A span whose keeper's tail took it beyond its stream has a prefix of its own from there on.
 		tail fleet.Copy
 		cut  kv.Timestamp
 	}
@@ -187,7 +199,7 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 			r, failed := c.retiredCopyOf(ack)
 			shared, lost := cutChain{chain: chain{r.NewHome.Stream, w.Writer}, by: r.Failover}, dropped[ack.items[0]]
 			key := shared
-			if r.StreamedTo != 0 {
+			if r.StreamedTo != 0 && ack.clock > r.StreamedTo && len(c.keepersOf(ack)) > 0 {
 				key.tail, key.cut = r.Copy, r.Cut
 			}
 			if lost {

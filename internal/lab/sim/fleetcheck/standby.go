@@ -55,7 +55,7 @@ func (c *Chronicle) checkLagLimit(a *answer) {
 	if table.LagLimit == 0 || a.lag == 0 && c.waived(a) || c.overLimit != nil {
 		return
 	}
-	waiting := func(ack *answer) bool { return ack.List == a.List && len(ack.Write.copies) == 0 && !ack.Write.logged }
+	waiting := func(ack *answer) bool { return ack.List == a.List && len(ack.Write.copies) == 0 && !c.keeperHas(ack) }
 	if ack := c.oldestMissing(a.span, a.Arrived-table.LagLimit, waiting); ack != nil {
 		c.overLimit = fmt.Errorf("beyond the lag limit of %v: %v, while no follower had %v", table.LagLimit, a, ack)
 	}

@@ -71,6 +71,7 @@ type Instance struct {
 	Machine *Machine
 	Began   time.Duration
 	Outcome job.Outcome // Empty while it runs.
+	Noticed bool
 
 	writes []write
 }
@@ -87,6 +88,9 @@ func (in *Instance) String() string {
 // Pool returns the pool that the instance's job asked for.
 func (in *Instance) Pool() string { return in.pool }
 
+// Preemptible reports whether the instance may run in any pool.
+func (in *Instance) Preemptible() bool { return in.pool == anyPool }
+
 // Endless reports whether the instance is a service's.
 func (in *Instance) Endless() bool { return in.lasts == 0 }
 
@@ -102,7 +106,10 @@ func (f *Floor) begin(in *Instance) {
 	f.world.Tracef("%v begins", in)
 	f.world.Note(began)
 	f.checkAlone(in)
-	f.checkPool(in)
+	f.checkRoom(in)
+	if !in.Preemptible() {
+		f.checkPool(in)
+	}
 	f.orders[in.order].checkWanted(in)
 	f.all, f.byTask[in.Task] = append(f.all, in), append(f.byTask[in.Task], in)
 }
@@ -124,11 +131,20 @@ func (f *Floor) checkAlone(in *Instance) {
 	}
 }
 
+// checkRoom fails a task that has not waited for the preemptible one whose slot it takes.
+func (f *Floor) checkRoom(in *Instance) {
+	m := in.Machine
+	beside := f.Running(func(other *Instance) bool { return other.Machine == m })
+	if len(beside) >= Slots && slices.ContainsFunc(beside, (*Instance).Preemptible) && !m.dazed() {
+		f.world.Failf("no slot is free: %v, beside %v", in, beside)
+	}
+}
+
 // checkPool is P19.
 func (f *Floor) checkPool(in *Instance) {
 	m := in.Machine
 	for _, other := range f.Running(func(other *Instance) bool { return other.Machine == m }) {
-		if other.pool != in.pool && !m.dazed() {
+		if other.pool != in.pool && !other.Preemptible() && !m.dazed() {
 			f.world.Failf("two pools: %v, beside %v", in, other)
 		}
 	}

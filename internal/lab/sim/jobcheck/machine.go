@@ -138,7 +138,7 @@ func (m *Machine) Now() time.Duration {
 func (m *Machine) OnNews(f func()) { m.news = f }
 
 func (m *Machine) Fitness() job.Fitness {
-	return job.Fitness{Boot: m.boot, Capacity: job.Resources{CPU: Slots * job.Core, Memory: 1 << 30}, Problem: m.problem}
+	return job.Fitness{Boot: m.boot, Capacity: job.Resources{CPU: Slots * job.Core, Memory: 1 << 30}, Problem: m.problem, Confines: true}
 }
 
 func (m *Machine) Reports() (reports []job.Report) {

@@ -27,6 +27,9 @@ type program struct {
 	flaky, writer  bool
 }
 
+// anyPool is that of a preemptible program.
+const anyPool = "any"
+
 const programFormat = "order %d version %d pool %s lasts %d flaky %t writes %t"
 
 func programOf(t job.Template) (p program) {
@@ -61,7 +64,11 @@ func (f *Floor) NewOrder(spec job.Spec, w Work) *Order {
 
 // Change gives the order's Spec another command.
 func (o *Order) Change(w Work) {
-	o.Spec.Command = job.Command{fmt.Sprintf(programFormat, o.number, w.Version, o.Spec.Pool, w.Lasts, w.Flaky, w.Writes)}
+	pool := o.Spec.Pool
+	if o.Spec.Preemptible {
+		pool = anyPool
+	}
+	o.Spec.Command = job.Command{fmt.Sprintf(programFormat, o.number, w.Version, pool, w.Lasts, w.Flaky, w.Writes)}
 }
 
 // Ended reports whether any status has said so.

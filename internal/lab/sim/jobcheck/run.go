@@ -35,9 +35,14 @@ func (r *run) renew(l job.Lease) {
 	if r.listed = true; !r.overdue() {
 		r.until = max(r.until, l.Until)
 	}
+	if l.Meter {
+		r.Load = 1 + job.CPU(m.floor.rand.IntN(int(job.Core)))
+	}
 	if stopBy := m.Now() + l.Grace; l.Stop && r.State != job.Exited && (r.stopBy == 0 || stopBy < r.stopBy) {
 		m.floor.world.Note(noticed)
-		r.stopBy, r.Healthy = stopBy, false
+		if r.stopBy, r.Healthy = stopBy, false; r.instance != nil {
+			r.instance.Noticed = true
+		}
 		m.after(m.floor.upTo(l.Grace), func() { r.end(job.Stopped, "it was given notice") })
 	}
 }

@@ -2,10 +2,7 @@ package checkout
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/hex"
 	"fmt"
-	"math/rand/v2"
 	"time"
 )
 
@@ -58,18 +55,7 @@ func (c *blockingCaller) Send(_ context.Context, r *Request) {
 	}()
 }
 
-func (c *blockingCaller) NewID() string { return RandomID() }
-
-// RandomID returns 128 random bits, like the UUID that an application would use.
-// Such an ID has no date or sequence number that the store could take advantage of.
-func RandomID() string {
-	var bits [16]byte
-	binary.LittleEndian.PutUint64(bits[:8], rand.Uint64())
-	binary.LittleEndian.PutUint64(bits[8:], rand.Uint64())
-	var text [2 * len(bits)]byte
-	hex.Encode(text[:], bits[:])
-	return string(text[:])
-}
+func (c *blockingCaller) NewID() string { return c.client.NewID() }
 
 // loadClient returns the client with which a lane, or a closed loop's nth client, offers load.
 func (s *shop) loadClient(n int) Client {

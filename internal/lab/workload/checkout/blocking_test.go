@@ -75,6 +75,23 @@ func TestBlockingModeNeedsABlockingClient(t *testing.T) {
 	}
 }
 
+func TestEitherModeUsesEitherKindOfID(t *testing.T) {
+	for _, c := range []struct {
+		mode        Mode
+		asked, want IDs
+	}{{Async, "", DatedIDs}, {Async, OwnIDs, OwnIDs}, {Blocking, "", OwnIDs}, {Blocking, DatedIDs, DatedIDs}} {
+		bubble.Test(t, func(t *testing.T) {
+			s, cfg := &callableStore{store: newStore()}, blockingConfig()
+			cfg.Mode, cfg.IDs = c.mode, c.asked
+			r := mustRun(t, s, cfg)
+			mustBeCorrect(t, r)
+			if dated := int64(s.ids.Load()) >= r.Counts.Writes; r.IDs != c.want || dated != (c.want == DatedIDs) {
+				t.Errorf("%+v: the client made %d ids in:\n%v", c, s.ids.Load(), r)
+			}
+		})
+	}
+}
+
 func TestErrorsThatARetryHidesAreStillReported(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := &callableStore{store: newStore()}
@@ -84,10 +101,13 @@ func TestErrorsThatARetryHidesAreStillReported(t *testing.T) {
 				return s.apply(r)
 			}
 			refusedIDs[r.ID] = true
-			return Answer{Outcome: Refused, Code: "overloaded"}
+			return Answer{Outcome: Refused, Code: "overloaded", By: []string{"fleet", "client"}[len(refusedIDs)%2]}
 		})
 		r := mustRun(t, s, blockingConfig())
 		mustBeCorrect(t, r)
+		if n := int64(len(refusedIDs)); !maps.Equal(r.RefusedBy, map[string]int64{"fleet": n / 2, "client": n - n/2}) {
+			t.Errorf("%d were refused, by %v", n, r.RefusedBy)
+		}
 		want := map[string]int64{"refused/overloaded": int64(len(refusedIDs))}
 		if r.Held || r.FinalFailures != 0 || !maps.Equal(r.ErrorsByKind, want) {
 			t.Errorf("want %v in:\n%v", want, r)

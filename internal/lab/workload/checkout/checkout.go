@@ -43,6 +43,7 @@ func Run(ctx context.Context, target Target, cfg Config) (*Result, error) {
 	}
 	cfg.drawNames()
 	cfg.settleDemand()
+	cfg.settleIDs()
 	s := &shop{cfg: &cfg, target: target, catalog: newCatalog(&cfg), shelves: newShelves(&cfg), found: new(findings)}
 	if cfg.Mode == Blocking {
 		caller, err := newBlockingCaller(target, &cfg)
@@ -71,7 +72,7 @@ func Run(ctx context.Context, target Target, cfg Config) (*Result, error) {
 	}
 	r.Run, r.Seed, r.Copy, r.Copies = cfg.Run, cfg.Seed, cfg.Copy, cfg.Copies
 	r.LoadS, r.Clients = loading.Seconds(), cfg.Clients
-	r.Mode = cfg.Mode
+	r.Mode, r.IDs = cfg.Mode, cfg.IDs
 	r.conclude(s.found)
 	return r, nil
 }

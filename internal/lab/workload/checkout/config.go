@@ -20,6 +20,7 @@ type Config struct {
 	Duration time.Duration
 
 	Mode Mode
+	IDs  IDs // Empty for OwnIDs in Blocking mode, and otherwise DatedIDs.
 
 	// In Blocking mode, each call has a Deadline of its own, and a request that
 	// fails is sent up to Retries more times. In either mode, a write whose outcome
@@ -121,6 +122,7 @@ func (c *Config) Validate() error {
 		{c.Rate >= 1 && c.Rate <= maxRate, "the rate is between 1 and 20,000,000 writes a second"},
 		{c.Duration > 0 && c.Duration <= maxDuration, "the duration is above zero and at most 24h"},
 		{c.Mode == Async || c.Mode == Blocking, "the mode is blocking or async"},
+		{c.IDs == "" || c.IDs == DatedIDs || c.IDs == OwnIDs, "the ids are dated or own"},
 		{c.Deadline > 0 && c.Retries >= 0, "the deadline is above zero, and the number of retries is not negative"},
 		{c.Probe > 0 && c.Probe <= maxDuration, "a probe lasts above zero and at most 24h"},
 		{c.Patience > 0 && c.Patience <= maxDuration, "the patience is above zero and at most 24h"},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
 // A cpuMeter adds up the CPU time of servers that come and go. It reads them
@@ -12,13 +14,14 @@ type cpuMeter struct {
 	target  Target
 	last    map[string]Usage
 	seconds float64
+	stolen  map[string]float64 // Seconds, by node.
 }
 
 const usageTimeout = 500 * time.Millisecond
 
 // newCPUMeter takes the first reading.
 func newCPUMeter(ctx context.Context, target Target) *cpuMeter {
-	m := &cpuMeter{target: target, last: map[string]Usage{}}
+	m := &cpuMeter{target: target, last: map[string]Usage{}, stolen: map[string]float64{}}
 	m.read(ctx)
 	return m
 }
@@ -48,9 +51,39 @@ func (m *cpuMeter) read(ctx context.Context) {
 			m.seconds += now.CPUSeconds // It restarted.
 		default:
 			m.seconds += now.CPUSeconds - before.CPUSeconds
+			m.stolen[now.Node] += now.StolenSeconds - before.StolenSeconds
 		}
 		m.last[now.Node] = now
 	}
+}
+
+// A cost is the processor time of a sale, in seconds.
+type cost struct {
+	servers, load            float64
+	serverStolen, loadStolen float64 // From an average processor.
+}
+
+// meterCost counts until closed is closed; total waits for the last reading. The first copy asks the servers for them all.
+func (s *sale) meterCost(ctx context.Context) (total func() cost, closed chan struct{}) {
+	closed = make(chan struct{})
+	var c cost
+	var running sync.WaitGroup
+	if s.cfg.Copy == 1 {
+		m := newCPUMeter(ctx, s.target)
+		running.Go(func() {
+			m.run(ctx, closed)
+			c.servers = m.seconds
+			for _, stolen := range m.stolen {
+				c.serverStolen = max(c.serverStolen, stolen)
+			}
+		})
+	}
+	used, stolen := proc.OwnTime(), proc.OwnProcessors().Stolen
+	running.Go(func() {
+		<-closed
+		c.load, c.loadStolen = (proc.OwnTime() - used).Seconds(), (proc.OwnProcessors().Stolen - stolen).Seconds()
+	})
+	return func() cost { running.Wait(); return c }, closed
 }
 
 // MeterCPU adds up the servers' CPU time until stop is called, which returns the seconds.

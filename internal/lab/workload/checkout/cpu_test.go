@@ -17,12 +17,13 @@ func (r *readings) Usage(context.Context) (next []Usage) {
 
 func TestCPUOfServersThatComeAndGo(t *testing.T) {
 	target := &readings{script: [][]Usage{
-		{{"steady", 1, 100}, {"dies", 2, 200}, {"restarts", 3, 300}},
-		{{"steady", 1, 101}, {"dies", 2, 202}, {"paused", 4, 400}},
-		{{"steady", 1, 102}, {"restarts", 5, 4}, {"paused", 4, 408}},
+		{{"steady", 1, 100, 50.0}, {"dies", 2, 200, 100.0}, {"restarts", 3, 300, 150.0}},
+		{{"steady", 1, 101, 50.5}, {"dies", 2, 202, 101.0}, {"paused", 4, 400, 200.0}},
+		{{"steady", 1, 102, 51.0}, {"restarts", 5, 4, 2.0}, {"paused", 4, 408, 204.0}},
 	}}
 	m := newCPUMeter(t.Context(), target)
 	m.read(t.Context())
 	m.read(t.Context())
 	near(t, "CPU seconds", m.seconds, 2+2+4+8, 0)
+	near(t, "seconds stolen", m.stolen["paused"], 4, 0)
 }

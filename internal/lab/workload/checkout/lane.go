@@ -189,7 +189,7 @@ func (l *lane) send(e *errand) {
 // dispatch has a write named by the client that first sends it.
 func (l *lane) dispatch(client Client, e *errand) {
 	if e.Op != Read && e.ID == "" {
-		e.ID = client.NewID()
+		e.ID = l.cfg.newID(client)
 	}
 	client.Send(l.ctx, &e.Request)
 }

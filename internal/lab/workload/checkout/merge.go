@@ -18,8 +18,8 @@ func Merge(copies []*Result) (*Result, error) {
 	}
 	first := copies[0]
 	m := &Result{Report: Report{Run: first.Run, Seed: first.Seed, Copies: first.Copies, Start: first.Start, Held: true}}
-	m.Mode = first.Mode
-	m.ErrorsByKind = map[string]int64{}
+	m.Mode, m.IDs = first.Mode, first.IDs
+	m.ErrorsByKind, m.RefusedBy = map[string]int64{}, map[string]int64{}
 	total, found := newTally(), new(findings)
 	for _, r := range copies {
 		m.addReport(&r.Report)
@@ -68,6 +68,11 @@ func (m *Result) addReport(r *Report) {
 	for kind, count := range r.ErrorsByKind {
 		m.ErrorsByKind[kind] += count
 	}
+	for by, count := range r.RefusedBy {
+		m.RefusedBy[by] += count
+	}
+	m.LoadCores += r.LoadCores
+	m.ServerStolen, m.LoadStolen = max(m.ServerStolen, r.ServerStolen), max(m.LoadStolen, r.LoadStolen)
 	m.ServerCores = max(m.ServerCores, r.ServerCores)
 	m.DurationS = max(m.DurationS, r.DurationS)
 	m.Ranges = append(m.Ranges, r.Ranges...)

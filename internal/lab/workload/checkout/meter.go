@@ -52,6 +52,7 @@ func (c *Counts) finalFailures() int64 { return c.Refused + c.LostReads + c.Drop
 type errorKind struct {
 	outcome Outcome
 	code    string
+	by      string
 }
 
 // String returns a name such as "refused/overloaded".
@@ -139,9 +140,19 @@ func (t *tally) reset() {
 func (t *tally) errorsByKind() map[string]int64 {
 	byName := make(map[string]int64, len(t.errorKinds))
 	for kind, count := range t.errorKinds {
-		byName[kind.String()] = count
+		byName[kind.String()] += count
 	}
 	return byName
+}
+
+func (t *tally) refusedBy() map[string]int64 {
+	counts := map[string]int64{}
+	for kind, count := range t.errorKinds {
+		if kind.by != "" {
+			counts[kind.by] += count
+		}
+	}
+	return counts
 }
 
 // A Sample sums up the answers that came in a short stretch of time.

@@ -30,10 +30,12 @@ type Report struct {
 	// requests that no retry saved, and the carts that were dropped.
 	CallerErrors  int64            `json:"caller_errors"`
 	ErrorsByKind  map[string]int64 `json:"caller_errors_by_kind"` // With keys such as "refused/overloaded".
+	RefusedBy     map[string]int64 `json:"refused_by"`            // Those of them that were refusals, by Answer.By.
 	ErrorLatency  Spread           `json:"error_latency,omitzero"`
 	FinalFailures int64            `json:"final_failures"`
 
 	Mode          Mode    `json:"mode"`
+	IDs           IDs     `json:"ids"`
 	OfferedPerS   float64 `json:"offered_per_s"` // Zero in a closed loop.
 	Clients       int     `json:"clients,omitempty"`
 	ReadsPerS     float64 `json:"reads_per_s"`
@@ -44,6 +46,12 @@ type Report struct {
 	CheckoutP99Ms float64 `json:"checkout_p99_ms"`
 	LateP99Ms     float64 `json:"late_p99_ms"` // If this nears P99Ms, the generator was the limit.
 	ServerCores   float64 `json:"server_cores"`
+	LoadCores     float64 `json:"load_cores"` // What the generator and its clients used.
+
+	// These are the shares of processor time that a virtual machine's host withheld: from the server that lost most, and
+	// from the generator.
+	ServerStolen float64 `json:"server_stolen"`
+	LoadStolen   float64 `json:"load_stolen"`
 
 	// These are left out if nothing was measured, as in a cell that stands alone.
 	Lag       Spread `json:"lag,omitzero"`        // As acknowledgments stated it.
@@ -138,7 +146,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "%-9s"+format+"\n", append([]any{name}, args...)...)
 	}
 	c := r.Counts
-	row("run", "%s, seed %d, %s mode%s", r.Run, r.Seed, r.Mode, r.describeCopies())
+	row("run", "%s, seed %d, %s mode, %s ids%s", r.Run, r.Seed, r.Mode, r.IDs, r.describeCopies())
 	row("rate", "%.0f writes/s and %.0f reads/s for %.1f s, %s", r.WritesPerS, r.ReadsPerS, r.DurationS, r.describeOffer())
 	if c.SoldOut > c.Writes/10 {
 		row("", "%.0f decrements/s, with those that were sold out", r.TakesPerS)
@@ -158,9 +166,14 @@ func (r *Report) String() string {
 	if r.ServerCores > 0 {
 		row("cost", "%.0f writes per core-second, on %.2f server cores", r.WritesPerCoreS, r.ServerCores)
 	}
+	row("load", "sent %.1f ms late at p99, on %.2f cores", r.LateP99Ms, r.LoadCores)
+	row("stolen", "the host withheld %.1f%% of a server's processor time, and %.1f%% of the load's", 100*r.ServerStolen, 100*r.LoadStolen)
 	row("answers", "%d orders, %d sold out, %d released, %d duplicates, %d refused, %d unknown, %d carts dropped",
 		c.Orders, c.SoldOut, c.Releases, c.Duplicates, c.Refused, c.Unknown, c.Dropped)
 	row("errors", "%s", r.DescribeErrors())
+	if len(r.RefusedBy) > 0 {
+		row("", "refused by: %s", describeCounts(r.RefusedBy))
+	}
 	if r.ErrorLatency.Count > 0 {
 		row("", "callers waited %v errors", r.ErrorLatency)
 	}
@@ -178,11 +191,15 @@ func (r *Report) describeErrorKinds() string {
 	if len(r.ErrorsByKind) == 0 {
 		return ""
 	}
-	var kinds []string
-	for _, kind := range slices.Sorted(maps.Keys(r.ErrorsByKind)) {
-		kinds = append(kinds, fmt.Sprintf("%d %s", r.ErrorsByKind[kind], kind))
+	return " (" + describeCounts(r.ErrorsByKind) + ")"
+}
+
+func describeCounts(counts map[string]int64) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
 	}
-	return " (" + strings.Join(kinds, ", ") + ")"
+	return strings.Join(parts, ", ")
 }
 
 // TimelineTable returns the timeline for a terminal, with one line for each Tick.

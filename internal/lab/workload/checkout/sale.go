@@ -67,7 +67,7 @@ func (s *sale) arrival(cart int64) time.Duration {
 func (s *sale) run(ctx context.Context) *Result {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cpu, closed := s.meterCPU(ctx)
+	total, closed := s.meterCost(ctx)
 	s.start = time.Now()
 	s.recorder = newRecorder(s.start)
 	served := s.startLanes(ctx)
@@ -77,28 +77,15 @@ func (s *sale) run(ctx context.Context) *Result {
 	close(closed)
 	open, inTime, ticks := s.now(), s.recorder.total.Counts, len(s.recorder.timeline)
 	s.drain(ctx, served)
-	cpuSeconds := cpu()
+	spent := total()
 	cancel()
 	<-served
 	s.recorder.collect(time.Now())
 
-	r := s.result(open, inTime, cpuSeconds)
+	r := s.result(open, inTime, spent)
 	r.NotHeld = s.whyNotHeld(r, open, r.Timeline[:ticks])
 	r.Held = r.NotHeld == ""
 	return r
-}
-
-// meterCPU counts until closed is closed; total waits for the last reading.
-// The first copy counts for them all.
-func (s *sale) meterCPU(ctx context.Context) (total func() float64, closed chan struct{}) {
-	closed = make(chan struct{})
-	if s.cfg.Copy > 1 {
-		return func() float64 { return 0 }, closed
-	}
-	var running sync.WaitGroup
-	m := newCPUMeter(ctx, s.target)
-	running.Go(func() { m.run(ctx, closed) })
-	return func() float64 { running.Wait(); return m.seconds }, closed
 }
 
 // startLanes returns a channel that is closed when all lanes have ended.
@@ -164,16 +151,18 @@ func sleep(ctx context.Context, d time.Duration, stop <-chan struct{}) bool {
 
 // result takes rates from what was answered while the sale was open, and
 // latencies from every request, however late it ended.
-func (s *sale) result(open time.Duration, inTime Counts, cpuSeconds float64) *Result {
+func (s *sale) result(open time.Duration, inTime Counts, spent cost) *Result {
 	seconds := max(open, time.Millisecond).Seconds()
 	r := &Result{Timeline: s.recorder.timeline, Latencies: s.recorder.total.Latencies}
 	r.Report = Report{
 		Start: s.start, DurationS: seconds, OfferedPerS: s.offered,
 		WritesPerS: float64(inTime.Writes) / seconds, ReadsPerS: float64(inTime.Reads) / seconds,
 		TakesPerS:   float64(inTime.takes()) / seconds,
-		ServerCores: cpuSeconds / seconds, Counts: s.recorder.total.Counts,
+		ServerCores: spent.servers / seconds, LoadCores: spent.load / seconds,
+		ServerStolen: spent.serverStolen / seconds, LoadStolen: spent.loadStolen / seconds,
+		Counts: s.recorder.total.Counts,
 	}
-	r.ErrorsByKind = s.recorder.total.errorsByKind()
+	r.ErrorsByKind, r.RefusedBy = s.recorder.total.errorsByKind(), s.recorder.total.refusedBy()
 	r.FinalFailures = r.Counts.finalFailures() + s.unresolved.Load()
 	r.Ranges, r.Stalls = s.stalls.find(s.start)
 	r.derive()

@@ -126,7 +126,7 @@ func (l *lane) countError(e *errand) {
 	}
 	l.meter.note(func(t *tally) {
 		t.CallerErrors++
-		t.errorKinds[errorKind{e.answer.Outcome, e.answer.Code}]++
+		t.errorKinds[errorKind{e.answer.Outcome, e.answer.Code, e.answer.By}]++
 		t.Error.record(e.answered - e.due)
 	})
 }

@@ -49,7 +49,7 @@ func (s *store) NewID() string { return strconv.FormatUint(s.ids.Add(1), 10) }
 func (s *store) RangeOf(key []byte) uint64 { return uint64(crc32.ChecksumIEEE(key) % storeRanges) }
 
 func (s *store) Usage(context.Context) []Usage {
-	return []Usage{{"n1", 1, 100 + storeCores*time.Since(s.born).Seconds()}}
+	return []Usage{{"n1", 1, 100 + storeCores*time.Since(s.born).Seconds(), 0}}
 }
 
 func (s *store) Send(_ context.Context, r *Request) {

@@ -48,6 +48,9 @@ type Usage struct {
 	Node       string
 	PID        int
 	CPUSeconds float64
+
+	// StolenSeconds is how long the host of its virtual machine has withheld an average one of its processors.
+	StolenSeconds float64
 }
 
 // An Op is one of the three things that checkout asks of a store.
@@ -104,6 +107,7 @@ type Answer struct {
 	Version int64  // Of an applied write; zero if the store has no versions.
 	Err     error  // The reason for Refused, Unknown or Invalid.
 	Code    string // The store's short name for Err, such as "overloaded", if it has one.
+	By      string // Who refused, if the store's client can tell.
 
 	// Lag bounds how far the key's standby is behind. It is zero if there is none.
 	Lag time.Duration

@@ -6,13 +6,16 @@ const stateBadge = (state) => badge(jobTones[state], state);
 function showJobs({ value, error }) {
   const { jobs = [], total = 0, tasks, silent } = value ?? {};
   const rows = jobs.map((j) => [
-    [h("b", link({ job: j.name }, j.name)), j.reason && h("div.reason", j.reason)],
-    stateBadge(j.state), j.kind, j.pool, progressOf(j)]);
+    [h("b", link({ job: j.name }, j.name)), j.team && h("span.faint", ` team ${j.team}`), j.reason && h("div.reason", j.reason),
+      j.next_run && h("div.reason", `next run: ${new Date(j.next_run).toLocaleString()}`)],
+    stateBadge(j.state), j.kind, poolOf(j), progressOf(j)]);
   show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued${tasks.unknown ? `, ${whole(tasks.unknown)} unknown` : ""}`),
     warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so some jobs may be missing, and the state of the tasks there is unknown.`),
     rows.length > 0 ? table(["Job", "State", "Kind", "Pool", ">Tasks"], rows) : !error && nothing("There are no jobs."),
     total > jobs.length && nothing(`And ${plural(total - jobs.length, "more job")}: see cellstone job list.`));
 }
+
+const poolOf = (job) => (job.preemptible ? [job.pool, h("div.reason", `preemptible; gave way ${plural(job.counts.preemptions ?? 0, "time")}`)] : job.pool);
 
 const progressOf = (job) =>
   h("span.whole", Object.keys(jobTones).filter((state) => job.counts[state]).map((state) => `${whole(job.counts[state])} ${state}`).join(", "));
@@ -24,7 +27,7 @@ function jobDetail(name, chosen, { value: job, error } = {}) {
     t.state !== "unknown" && t.runs, t.exit_code, h("span.reason", t.reason)]);
   return [
     heading(name, stateBadge(job.state)),
-    factList([["Kind", job.kind], ["Pool", job.pool], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
+    factList([["Kind", job.kind], job.team && ["Team", job.team], ["Pool", poolOf(job)], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
     h("div", h("p.command", h("code", (job.command ?? []).map(quoted).join(" "))), warning(error || job.reason)),
     h("div.tasks", table(["Task", "State", "Node", ">Runs", ">Exit", "Why"], rows),
       job.count > rows.length && nothing(`And ${plural(job.count - rows.length, "more task")}: see cellstone job status.`)),

@@ -36,6 +36,7 @@ type Sources struct {
 
 	// Iterations times the event loop that runs the node's replicas.
 	Iterations *stats.Timer
+	Stages     *stats.Stages
 
 	// Expiry returns when the node's certificate runs out, or the zero time if it has none.
 	Expiry func() time.Time

@@ -49,7 +49,9 @@ func scrapeOf(path string) string {
 	mux, w := http.NewServeMux(), httptest.NewRecorder()
 	var iterations stats.Timer
 	iterations.Note(7 * time.Millisecond)
-	Handle(mux, Sources{Traffic: &meter, Iterations: &iterations, Expiry: time.Now, Now: time.Now, Fleet: troubledFleet{}, Node: func(context.Context) (cell.NodeID, cell.StatusReport, error) {
+	var stages stats.Stages
+	stages[stats.Sync].Note(time.Millisecond)
+	Handle(mux, Sources{Traffic: &meter, Stages: &stages, Iterations: &iterations, Expiry: time.Now, Now: time.Now, Fleet: troubledFleet{}, Node: func(context.Context) (cell.NodeID, cell.StatusReport, error) {
 		return 2, cell.StatusReport{Replicas: []cell.ReplicaStatusReport{{Leader: 1}, {Leader: 2}, {}}, DiskFull: true, Counters: cell.Counters{RepairBytes: 7}}, nil
 	}})
 	mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
@@ -65,6 +67,7 @@ func TestScrapes(t *testing.T) {
 			`failed_requests_total{code="overloaded"} 1`,
 			`request_duration_seconds_bucket{kind="write",le="5"} 1`, `request_duration_seconds_count{kind="write"} 2`,
 			`loop_iteration_seconds_bucket{le="0.005"} 0`, `loop_iteration_seconds_bucket{le="0.0075"} 1`,
+			`write_stage_seconds_count{stage="sync"} 1`, `write_stage_seconds_count{stage="spill"} 0`,
 		},
 		FleetPath: {
 			`stream_lag_seconds{home="a",standby="b"} 0.25`, `stream_lag_seconds{home="b",standby="a"} +Inf`,

@@ -33,6 +33,7 @@ var (
 	duration = describe("request_duration_seconds", "From the arrival of an answered request to its answer.", "kind")
 
 	iteration = describe("loop_iteration_seconds", "How long each iteration of the event loop took.")
+	stage     = describe("write_stage_seconds", "How long each stage of a batch of writes took.", "stage")
 )
 
 var outcomes = [...]string{kv.Answered: "answered", kv.Invalid: "invalid", kv.Refused: "refused", kv.Unknown: "unknown"}
@@ -107,6 +108,9 @@ var codesOfForwarding = []string{"unreachable", "timeout", "canceled", stats.Lis
 
 func (s Sources) collectIterations(_ context.Context, out scrape) {
 	out <- histogramOf(iteration, s.Iterations.Histogram(), s.Iterations.Total())
+	for i, name := range stats.StageNames {
+		out <- histogramOf(stage, s.Stages[i].Histogram(), s.Stages[i].Total(), name)
+	}
 }
 
 func histogramOf(desc *prometheus.Desc, counts stats.Histogram, sum time.Duration, labels ...string) prometheus.Metric {

@@ -2,6 +2,7 @@ package modeltest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -181,8 +182,10 @@ func (r *run) startCollection() {
 	n := r.anyNode()
 	s := n.store
 	if n.collection == nil {
-		work := func() error { return s.CollectRetryFiles(context.Background()) }
-		n.collection = n.start("a collection of retry files", work, func() { n.collection = nil })
+		work := func() error {
+			return errors.Join(s.MergeOwnIDs(context.Background()), s.CollectRetryFiles(context.Background()))
+		}
+		n.collection = n.start("a merge and a collection of retry files", work, func() { n.collection = nil })
 	}
 }
 

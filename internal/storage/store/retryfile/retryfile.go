@@ -1,8 +1,8 @@
 // Package retryfile keeps retry records in files beside Pebble.
 //
-// Nearly every write leaves a record, which lives for a quarter of an hour and is hardly ever read. So records are
-// written once, in packs, and are never compacted. The store keeps a Ref to each pack in Pebble. A file is synced
-// before any Ref to it exists, never changes afterwards, and is deleted whole once no Ref to it can return.
+// Nearly every write leaves a record, which is hardly ever read. A file is a sequence of packs, which are the records of
+// dated IDs or the blocks of package idrun. Pebble keeps a Ref to each pack, or to the block from which it is reached. A file
+// is synced before any Ref to it exists, never changes afterwards, and is deleted whole once no Ref to it can return.
 package retryfile
 
 import (
@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,11 @@ var ErrDamaged = errors.New("retry records are damaged")
 
 // Category is that of every file. A writer that finds no space gives its file up.
 const Category vfs.DiskWriteCategory = "retry-records"
+
+// IsNoSpace reports whether a write has failed for lack of blocks, inodes or quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // A Number names a file.
 type Number uint64
@@ -53,7 +59,7 @@ func ParseRef(b []byte) (Ref, error) {
 	return ref, r.Finish()
 }
 
-// A Folder is a store's files. It is safe for concurrent use, and keeps no file open.
+// A Folder is a store's files. It is safe for concurrent use.
 type Folder struct {
 	fs      vfs.FS
 	dir     string
@@ -62,6 +68,10 @@ type Folder struct {
 	mu    sync.Mutex
 	files map[Number]*file // Those that are complete.
 	next  Number
+
+	maxOpen int
+	handles map[Number]*handle
+	opened  []Number // The same files, in the order of their opening.
 }
 
 type file struct {
@@ -71,13 +81,13 @@ type file struct {
 }
 
 // Open opens a folder. It cannot tell a file that a crash cut short from the others, but no Ref names one. The folder is
-// created only with the first file, so that a store which has none opens on a full disk.
-func Open(fs vfs.FS, dir string) (*Folder, error) {
+// created only with the first file, so that a store which has none opens on a full disk. So many files may stay open between reads.
+func Open(fs vfs.FS, dir string, maxOpen int) (*Folder, error) {
 	names, err := fs.List(dir)
 	if errors.Is(err, iofs.ErrNotExist) {
 		err = nil
 	}
-	f := &Folder{fs: fs, dir: dir, files: map[Number]*file{}, next: 1}
+	f := &Folder{fs: fs, dir: dir, files: map[Number]*file{}, next: 1, maxOpen: maxOpen, handles: map[Number]*handle{}}
 	for _, name := range names {
 		number, err := strconv.ParseUint(name, 10, 63)
 		if err != nil {
@@ -131,13 +141,18 @@ func (f *Folder) Pin(takeView func()) (release func()) {
 func (f *Folder) Retire(numbers ...Number) (err error) {
 	f.mu.Lock()
 	for _, n := range numbers {
-		f.files[n].retired = true
+		if file := f.files[n]; file != nil {
+			file.retired = true
+		}
 	}
 	var unused []Number
 	for n, file := range f.files {
 		if file.retired && file.pins == 0 {
 			unused = append(unused, n)
 			delete(f.files, n)
+			if h := f.takeHandle(n); h != nil {
+				h.release()
+			}
 		}
 	}
 	f.mu.Unlock()
@@ -207,6 +222,14 @@ func (w *Writer) create() error {
 	w.file = vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 	w.buffer = bufio.NewWriterSize(w.file, 128<<10)
 	return nil
+}
+
+// Discard gives the file up, instead of Finish.
+func (w *Writer) Discard() {
+	if w.file != nil {
+		w.file.Close()
+		w.folder.fs.Remove(w.folder.path(w.end.File)) // As in Finish.
+	}
 }
 
 // Finish makes the file durable. If it fails, the file is gone.

@@ -26,8 +26,8 @@ func NewBloom(keys, keysPerLine int) Bloom { return make(Bloom, (keys/keysPerLin
 // Hash returns the hash by which filters know a key of Pebble's.
 func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
 
-// lineAt returns the offset of a hash's line in a filter of some size.
-func lineAt(hash uint64, size int) int { return int(hash>>32*uint64(size/LineSize)>>32) * LineSize }
+// LineAt returns the offset of a hash's line in a filter of some size.
+func LineAt(hash uint64, size int) int { return int(hash>>32*uint64(size/LineSize)>>32) * LineSize }
 
 // bitsOf returns the numbers of a hash's bits, six bits for each word. They do not follow from its line.
 func bitsOf(hash uint64) uint64 { return hash * 0x9e3779b97f4a7c15 >> 22 }
@@ -52,13 +52,25 @@ func (f Bloom) Lacks(hash uint64) bool {
 	return all == 0
 }
 
-func (f Bloom) line(hash uint64) *[LineSize]byte { return (*[LineSize]byte)(f[lineAt(hash, len(f)):]) }
+func (f Bloom) line(hash uint64) *[LineSize]byte { return (*[LineSize]byte)(f[LineAt(hash, len(f)):]) }
 
 // Prefetch starts to bring a hash's line into the processor's cache.
-func (f Bloom) Prefetch(hash uint64) { cpucache.PrefetchBytes(f[lineAt(hash, len(f)):], bitsSize) }
+func (f Bloom) Prefetch(hash uint64) { cpucache.PrefetchBytes(f[LineAt(hash, len(f)):], bitsSize) }
 
 // checksum covers a line's offset in its filter too.
 func checksum(line []byte, offset int) uint64 { return xxhash.Sum64(line[:bitsSize]) + uint64(offset) }
+
+// Seal gives each line its checksum.
+func (f Bloom) Seal() {
+	for offset := 0; offset < len(f); offset += LineSize {
+		binary.LittleEndian.PutUint64(f[offset+bitsSize:], checksum(f[offset:], offset))
+	}
+}
+
+// IsSoundLine reports whether f is the line that a sealed filter had at an offset.
+func (f Bloom) IsSoundLine(offset int) bool {
+	return binary.LittleEndian.Uint64(f[bitsSize:]) == checksum(f, offset)
+}
 
 // A Policy has Pebble put a Bloom in each table that it writes, with so many keys to a line.
 type Policy int
@@ -93,9 +105,7 @@ func (w *writer) Finish(b []byte) []byte {
 	for _, hash := range w.hashes {
 		f.Add(hash)
 	}
-	for offset := 0; offset < len(f); offset += LineSize {
-		binary.LittleEndian.PutUint64(f[offset+bitsSize:], checksum(f[offset:], offset))
-	}
+	f.Seal()
 	w.hashes = w.hashes[:0]
 	return append(b, f...)
 }

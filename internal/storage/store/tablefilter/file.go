@@ -2,7 +2,6 @@ package tablefilter
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -139,7 +138,7 @@ func (f *file) lacks(key []byte, hash uint64, mayRead bool) bool {
 	case !mayRead:
 		return false
 	}
-	line, offset := make(Bloom, LineSize), lineAt(hash, int(at.Length))
-	isSound := func() bool { return binary.LittleEndian.Uint64(line[bitsSize:]) == checksum(line, offset) }
+	line, offset := make(Bloom, LineSize), LineAt(hash, int(at.Length))
+	isSound := func() bool { return line.IsSoundLine(offset) }
 	return f.check(f.read(line, at.Offset+uint64(offset), isSound)) && line.Lacks(hash)
 }

@@ -206,7 +206,8 @@ func (s *Set) Repair() error {
 
 // Load is Refresh, but gives the memory to the filters that are wanted most, and among equals to those of the upper levels,
 // which are asked about more keys for their size. The first call reads as many bytes as the memory holds.
-func (s *Set) Load(ctx context.Context) error {
+// So many bytes of the memory are lent to others for now.
+func (s *Set) Load(ctx context.Context, lent int64) error {
 	tables, err := s.list()
 	if err != nil {
 		return err
@@ -216,7 +217,7 @@ func (s *Set) Load(ctx context.Context) error {
 	inParallel(ctx, slices.DeleteFunc(slices.Clone(tables), func(t table) bool { return t.place.Load() != nil }), func(t table) { t.locate() })
 
 	var wanted []table
-	room, seen := s.config.Memory, map[*file]bool{} // Tables that Pebble has split share a file.
+	room, seen := s.config.Memory-lent, map[*file]bool{} // Tables that Pebble has split share a file.
 	for _, t := range tables {
 		at := t.place.Load()
 		if at == nil || seen[t.file] {

@@ -7,6 +7,7 @@
 package celltarget
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -128,6 +129,9 @@ func answerOf(op checkout.Op, res *client.Result, err error) checkout.Answer {
 	}
 	if failure, ok := errors.AsType[*client.Error](answer.Err); ok {
 		answer.Code = failure.Code
+		if answer.Outcome == checkout.Refused {
+			answer.By = cmp.Or(failure.ClientLimit, "fleet")
+		}
 	}
 	return answer
 }

@@ -172,7 +172,7 @@ func (s *poll) Usage(ctx context.Context) []checkout.Usage {
 	for i, addr := range addrs {
 		asking.Go(func() {
 			if u, err := s.admin(addr).Usage(ctx); err == nil {
-				all[i] = checkout.Usage{Node: u.Node, PID: u.PID, CPUSeconds: u.CPUSeconds}
+				all[i] = checkout.Usage{Node: u.Node, PID: u.PID, CPUSeconds: u.CPUSeconds, StolenSeconds: u.StolenSeconds}
 			}
 		})
 	}

@@ -1,0 +1,5 @@
+//go:build keepers
+
+package drill
+
+func init() { All = append(All, Keepers) }

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// The old disks know of no keeper. If they answered the standby, its watermark would pass all that only the keeper has.
+func TestStoryAHomeThatIsRestoredToBeforeItsKeeperLeavesTheTailAhead(t *testing.T) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.shoppers.running = false
+		sc.holdMarksBack()
+		sc.wait(3 * time.Second)
+		cut := sc.part(sc.home, sc.standby)
+		goBack := sc.home.prepareRestore()
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
+		sc.expectKeeper()
+		sc.mustCheckOutFor(time.Second, nothing)
+		sc.part(sc.home, sc.third, sc.directory)
+		goBack()
+		sc.routes.drop(cut)
+		sc.routes.mend(cut)
+		sc.wait(6 * time.Second)
+		sc.home.each((*machine).cutPower)
+		sc.routes.drop(sc.routes.all)
+		sc.routes.heal()
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+	})
+}
+
+func TestStoryAHomeThatDiesBeforeItsKeeperHasReachedItNeedsNoOperator(t *testing.T) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.routes.detained = func(p *rangeCall) bool { return controlIn(&p.cmd).Keep != nil && p.to == sc.home }
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
+		sc.expect("a keeper was named", func() bool { return sc.span().Keeper != nil })
+		sc.serve(sc.waitedWrite())
+		log := *sc.span().Keeper
+		sc.home.each((*machine).cutPower)
+		f := sc.failOver(sc.home, anyLoss)
+		sc.expectCut()
+		sc.must(f.Whole && sc.span().WholeSince(0) && len(sc.span().RetiredLogs) == 0, "the failover stated %+v, and left %s", f, describeSpan(sc.span()))
+		sc.expect("the log was freed", func() bool { sc.wait(time.Second); return sc.rowsOfLog(log) == 0 })
+	})
+}
+
+// The directory cannot tell such a keeper that it counts, so a failover may pass it over.
+func TestStoryACandidateKeeperConfirmsNothing(t *testing.T) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.routes.detained = func(p *rangeCall) bool { return p.callsMethod("log-report") }
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
+		sc.expect("a keeper was named", func() bool { return sc.span().Keeper != nil })
+		sc.part(sc.home, sc.standby)
+		answers := answerTally{}
+		sc.offer(sc.waitingWrite(0, 1), answers)
+		sc.wait(1500 * ms)
+		sc.must(len(answers) == 0 && sc.rowsOfLog(*sc.span().Keeper) > 1, "the write was answered %v, or the log lacks it", answers)
+		sc.routes.detained = nil
+		sc.serve(sc.waitedWrite())
+	})
+}
+
+func TestStoryARestoredDirectoryLearnsOfTheKeeperBeforeItFailsTheHomeOver(t *testing.T) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		before := sc.directory.backUp()
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
+		sc.expectKeeper()
+		sc.leaveTail(nothing)
+		sc.home.each((*machine).cutPower)
+		sc.restoreDirectoryAwayFromHome(before)
+		sc.wait(10 * time.Second)
+		sc.vouchFor(sc.home)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+	})
+}
+
+// The new home has applied a part of the tail when it is adopted.
+func TestStoryAnAdoptionDuringATailLeavesTheRestForASalvage(t *testing.T) {
+	settings := plainFleet()
+	settings.makeRoomForLargeRequests()
+	tellOfKeepers(t, settings, func(sc *scene) {
+		sc.shoppers.running = false
+		sc.wait(3 * time.Second)
+		sc.part(sc.home, sc.standby)
+		keeper, answers := *sc.span().Keeper, answerTally{}
+		const orders = 8
+		for i := range orders {
+			write := sc.waitingWrite(i, 600<<10)
+			for j := range write.Ops[0].Value { // It must not compress, so that the log takes several pages.
+				write.Ops[0].Value[j] = byte(sc.Uint64())
+			}
+			sc.offer(write, answers)
+			sc.expect("the write was confirmed", func() bool { return answers[kv.OK] == i+1 })
+		}
+		sc.home.each((*machine).cutPower)
+		pages := 0
+		sc.routes.detained = func(p *rangeCall) bool {
+			if scan := p.cmd.Ops[0]; scan.Kind != kv.Scan || !bytes.HasPrefix(scan.Key, fmt.Appendf(nil, "{log-%d}", keeper.Table)) {
+				return false
+			}
+			pages++
+			return pages > orders/2
+		}
+		sc.beginFailover(sc.home)
+		sc.expect("the standby was promoted", func() bool { return sc.span().Home.Cell == sc.standby.name })
+		sc.mustNotServe(sc.span().Home)
+		sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.standby.name})
+		r := sc.expectCut()
+		sc.routes.detained = nil
+		sc.serve(sc.write())
+		listed, _ := sc.salvagedKeys(sc.third)
+		kept := sc.rows(sc.span(), sc.span().Home)
+		for i := range orders {
+			key := string(sc.waitingWrite(i, 0).Ops[0].Key)
+			_, found := kept[key]
+			sc.must(found != slices.Contains(listed, key), "the home has %s: %v, and the keeper listed %q", key, found, listed)
+		}
+		sc.must(r.Uncertain && !sc.span().WholeSince(0) && len(listed) > 0 && len(listed) < orders, "the keeper listed %q of %s", listed, describeSpan(sc.span()))
+		panic(stopped{}) // With no cut, the old home lists kept writes too.
+	})
+}
+
+// splitHomeInto halves the ranges of the watched span's home until there are enough.
+func (sc *scene) splitHomeInto(count int) {
+	s, meddler := sc.span(), newMeddler(sc.home)
+	sc.expect("the ranges had split", func() bool {
+		var all []*history
+		for at := s.First; len(all) == 0 || all[len(all)-1].Bounds.Last < s.Last; at = all[len(all)-1].Bounds.Last + 1 {
+			all = append(all, sc.home.rangeAt(s.Home.Table, at))
+		}
+		for _, h := range all[:max(0, min(len(all), count-len(all)))] {
+			meddler.split(h, h.Bounds.Middle())
+		}
+		sc.wait(500 * ms)
+		return len(all) >= count
+	})
+}
+
+func TestStoryAKeeperOfHundredsOfRangesConfirmsInTimeAndGivesItsTail(t *testing.T) {
+	settings := plainFleet()
+	settings.cell.policy.SplitSize = 1 << 30
+	tellOfKeepers(t, settings, func(sc *scene) {
+		sc.shoppers.running = false
+		sc.splitHomeInto(256)
+		sc.leaveTail(nothing)
+		sc.home.each((*machine).cutPower)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+	})
+}
+
+func TestStoryAPerCellTableKeepsItsWaitingWritesAndItsHome(t *testing.T) {
+	settings := withProfiles(plainFleet())
+	settings.keepers = true
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: profiles.Name, Keeper: new(true)})
+		sc.settle()
+		sc.list = sc.chronicle.NewList("profiles@east-1")
+		sc.home, sc.standby = sc.site(sc.span().Home.Cell), sc.site(sc.span().Standby.Cell)
+		sc.expectKeeper()
+		sc.leaveTail(nothing)
+		sc.home.each((*machine).cutPower)
+		sc.failOver(sc.home, anyLoss)
+		sc.mustHaveTakenTail()
+		sc.mustCheckOutFor(time.Second, nothing)
+		sc.heal()
+		sc.failBack(sc.home)
+		sc.addCell()
+		sc.wait(5 * time.Second)
+		sc.settle()
+		sc.checkParts(profiles.Name)
+		bare := func(s fleet.Span) bool {
+			return strings.HasPrefix(s.Table, profiles.Name) && s.WithoutCandidate().Keeper == nil
+		}
+		sc.expect("every part had keepers", func() bool { return !slices.ContainsFunc(sc.chronicle.Map.Spans, bare) })
+	})
+}
+
+// Only the keeper and the old home have the order, so the shard must not open as if it had them all.
+func TestStoryADurableShardWhoseKeeperWasOverruledNeedsARepair(t *testing.T) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+		sh.setDurable(true)
+		span := sh.shard().Span
+		home, standby, keeper := sh.site(span.Home.Cell), sh.site(span.Standby.Cell), sh.site(span.Keeper.Cell)
+		sh.sell(1, nil, false)
+		sh.routes.cut(sh.routes.bothWays(home, standby))
+		dropped := sh.sell(3, nil, false)
+		home.each((*machine).cutPower)
+		sh.routes.detained = func(p *rangeCall) bool { return p.callsMethod("log-report") }
+		sh.wait(3 * time.Second)
+		_, err := sh.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true})
+		sh.must(err == nil, "the failover failed: %v", err)
+		sh.routes.heal()
+		home.each((*machine).start)
+		sh.mustStay(adminapi.ShardNeedsRepair, "counted again")
+		page, err := ask[fleet.SalvagePage](keeper, fleet.MethodSalvage, fleet.SalvageCursor{InLog: true, Table: span.Keeper.Table})
+		sh.must(err == nil && len(page.Writes) > 0, "the keeper listed %+v, %v, and had the order %v", page, err, dropped)
+		panic(stopped{}) // Only a repair opens the shard.
+	})
+}
