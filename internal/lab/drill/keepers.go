@@ -192,20 +192,12 @@ func killTheKeeperDuringAFailover(s *stage) {
 	s.bringBack(span.Home)
 
 	// The keeper's own homes have restarted, and some could not be compared with their keepers in the lost cell.
-	closed := s.await(func(adminapi.Status) string { return "" }).ClosedShards
-	s.measureIn("shards that needed an operator", float64(len(closed)), new(0.0))
-	if len(closed) > 0 {
-		c, err := client.New(s.clientFor(span.Standby, everywhere))
-		s.must(err)
-		defer c.Close()
-		s.insist("repair the inventory", s.cells(), func(ctx context.Context, _ adminapi.Client) error {
-			found, err := c.Inventory(tillInventory).Repair(ctx, true)
-			if len(found.Imbalances) > 0 {
-				s.fail(CartsWrong, "a repair found that the books did not balance: %+v", found)
-			}
-			return err
-		})
-	}
+	s.await(func(status adminapi.Status) string {
+		if len(status.ClosedShards) > 0 {
+			return fmt.Sprint("the ", status.ClosedShards[0])
+		}
+		return ""
+	})
 }
 
 // fillAKeeper demands that a full log confirms nothing, and holds up no plain write.

@@ -50,7 +50,9 @@ var MissingChecks = []MissingCheck{
 	without("old-shard-opens", onOldDisks+"only_the_directory_knows_of_the_order", otherState,
 		"internal/multicell/directory/shardwrites.go", "onDisk < reported", "onDisk < reported && false"),
 	without("unreported-shard-opens", "TestStoryAShardOnDisksFromJustBeforeItsStopSellsNoUnitTwice", "sold the lost order's units again",
-		"internal/multicell/directory/adopt.go", "&s.RetiredCopies[retiredBefore])", "&s.RetiredCopies[retiredBefore])\ns.NoteLossless(s.RetiredCopies[retiredBefore])"),
+		"internal/multicell/directory/adopt.go", "true, s.LossEpoch, unreadLogs(s)", "true, s.LossEpoch, unreadLogs(s)\ns.NoteLossless(*standby)"),
+	without("unread-log-ignored", "TestStoryAShardNeedsARepairOnceItsKeeperShowsThatItLostAnOrder", otherState,
+		"internal/multicell/spanmanager/shardsalvage.go", "len(page.Writes) > 0", "len(page.Writes) < 0"),
 	without("dropped-carts-forgotten", "TestStoryAShardReopensByItselfWithItsDroppedCarts", "gave <nil>",
 		"internal/multicell/directory/closedshards.go", "case state == adminapi.ShardOpen,", `case state != "",`),
 }

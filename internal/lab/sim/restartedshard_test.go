@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,9 +61,14 @@ func (sh *shop) restartUnwitnessed() {
 	cutPowerOf(standby, sh.cell)()
 	sh.replaceDirectoryLeader()
 	sh.cell.each((*machine).start)
-	_, err := sh.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
-	sh.must(err == nil, "the failover gave %v", err)
+	sh.failOverUnverified(standby)
 	sh.mustStay(adminapi.ShardUnconfirmed, "its standby in "+standby.name)
+}
+
+// failOverUnverified is for a cell whose followers have restarted since it died.
+func (g *globe) failOverUnverified(s *site) {
+	_, err := g.operator.awaitFailover(adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true})
+	g.must(err == nil, "the failover gave %v", err)
 }
 
 func TestStoryAShardThatRestartedWithoutItsStandbyReopensOnceThatIsBack(t *testing.T) {
@@ -232,5 +238,63 @@ func TestStoryAShardNeedsARepairOnceItsStandbyShowsThatItLostAnOrder(t *testing.
 		})
 		sh.sell(1, nil, false)
 		panic(stopped{}) // The usual end of a run forgets every retired copy.
+	})
+}
+
+// In the rest it is the keeper that is dead.
+
+func tellOfKeptShop(t *testing.T, story func(sh *shop, keeper *site)) {
+	settings := plainFleet()
+	settings.keepers = true
+	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+		sh.setDurable(true)
+		story(sh, sh.site(sh.shard().Span.Keeper.Cell))
+	})
+}
+
+func TestStoryAShardThatRestartedWithoutItsKeeperNeedsNoRepair(t *testing.T) {
+	for _, end := range []string{"the keeper returns", "an operator opens it"} {
+		t.Run(end, func(t *testing.T) {
+			tellOfKeptShop(t, func(sh *shop, keeper *site) {
+				cut := sh.routes.cut(sh.routes.bothWays(sh.cell, sh.standbyCell()))
+				before := sh.sell(3, nil, false)
+				keeper.each((*machine).cutPower)
+				powerCycle(sh.cell)
+				sh.routes.mend(cut)
+				sh.wait(5 * time.Second)
+				sh.failOverUnverified(keeper)
+				sh.mustStay(adminapi.ShardUnconfirmed, "its keeper in "+keeper.name)
+				if end == "an operator opens it" {
+					sh.must(sh.askKeeper(shardkeeper.MethodAcceptLoss).LossAccepted, "the shard did not open")
+				}
+				keeper.each((*machine).start)
+				sh.mustAllOpen()
+				sh.mustBe(inventory.Placed, before, sh.sell(2, nil, false))
+				sh.mustHaveSold(5)
+			})
+		})
+	}
+}
+
+// The standby and the directory know nothing of the order, so they would let the shard sell its units again.
+func TestStoryAShardNeedsARepairOnceItsKeeperShowsThatItLostAnOrder(t *testing.T) {
+	tellOfKeptShop(t, func(sh *shop, keeper *site) {
+		sh.victim = sh.cell
+		sh.sell(1, nil, false)
+		sh.wait(3 * time.Second)
+		links := sh.routes.cut(slices.Concat(sh.routes.bothWays(sh.directory, sh.cells...), sh.routes.bothWays(sh.cell, sh.standbyCell())))
+		goBack := sh.cell.prepareRestore()
+		sh.sell(3, nil, false)
+		keeper.each((*machine).cutPower)
+		goBack()
+		sh.routes.drop(links)
+		sh.routes.mend(links)
+		sh.wait(5 * time.Second)
+		sh.failOverUnverified(keeper)
+		sh.mustStay(adminapi.ShardUnconfirmed, "its keeper in "+keeper.name)
+		keeper.each((*machine).start)
+		sh.wait(30 * time.Second)
+		sh.mustStay(adminapi.ShardNeedsRepair, "counted again")
+		panic(stopped{}) // Only a repair opens the shard.
 	})
 }

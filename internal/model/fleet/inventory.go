@@ -60,19 +60,50 @@ func (m *Map) Shards() (all []PlacedShard) {
 type Adoption struct {
 	PriorLoss Epoch `json:"prior_loss"`
 	Epoch     Epoch `json:"epoch"`
+
+	// Unread are the logs that the home had not been compared with. It lost nothing only if those have nothing more.
+	Unread UnreadLogs `json:"unread,omitzero"`
 }
+
+// UnreadLogs names some of a span's RetiredLogs. The unused places are zero.
+type UnreadLogs [2]keyspace.TableID
 
 // maxLossless bounds a span's record. A shard that stays closed through more adoptions needs a repair.
 const maxLossless = 8
 
 // NoteLossless records that the adoption which retired a standby, if one did, lost no write.
 func (s *Span) NoteLossless(r RetiredCopy) {
-	if r.ByAdoption && !slices.Contains(s.Lossless, r.adoption()) {
-		s.Lossless = append(slices.Clone(s.Lossless[max(0, len(s.Lossless)+1-maxLossless):]), r.adoption())
+	if r.ByAdoption {
+		s.NoteAdoption(r.adoption())
 	}
 }
 
-func (r RetiredCopy) adoption() Adoption { return Adoption{r.PriorLoss, r.Epoch + 1} }
+// NoteAdoption records an adoption that lost no write of a standby's.
+func (s *Span) NoteAdoption(a Adoption) {
+	if !slices.Contains(s.Lossless, a) {
+		s.Lossless = append(slices.Clone(s.Lossless[max(0, len(s.Lossless)+1-maxLossless):]), a)
+	}
+}
+
+func (r RetiredCopy) adoption() Adoption { return Adoption{r.PriorLoss, r.Epoch + 1, r.Unread} }
+
+// UnreadSince returns the logs that the shard's lossless adoptions since a loss epoch went without. One that the span no longer
+// keeps IsLost.
+func (s PlacedShard) UnreadSince(settled Epoch) (logs []Keeper) {
+	for _, a := range s.Span.Lossless {
+		for _, name := range a.Unread {
+			if name == 0 || a.Epoch <= max(settled, s.Inherited) {
+				continue
+			}
+			log := Keeper{Copy: Copy{Table: name}}
+			if i := slices.IndexFunc(s.Span.RetiredLogs, func(r RetiredLog) bool { return r.Table == name }); i >= 0 {
+				log = s.Span.RetiredLogs[i].Keeper
+			}
+			logs = append(logs, log)
+		}
+	}
+	return logs
+}
 
 // AsConfirmed returns the shard as it will be if the old standbys that have yet to be checked show that its adoptions since a
 // loss epoch lost nothing. It also returns their cells.
@@ -89,7 +120,7 @@ func (s PlacedShard) AsConfirmed(settled Epoch) (_ PlacedShard, awaited []string
 // DroppedSince returns the copy with the writes that a shard has lost since a loss epoch. That is the one which the first
 // failover since then retired, for the shard was closed during any later ones. It returns nil if there has been no loss.
 //
-// It reports false unless every loss since then was a failover to a standby with no gap, or a lossless adoption.
+// It reports false unless every loss since then was a failover to a standby with no gap, or a lossless adoption; see UnreadSince.
 // Only such a loss leaves the shard with a prefix of its writes that includes all those on which a transfer has relied.
 func (s PlacedShard) DroppedSince(settled Epoch) (first *RetiredCopy, replayable bool) {
 	for loss := max(settled, s.Inherited); loss < s.Span.LossEpoch; {
@@ -140,6 +171,18 @@ type ShardSalvagePage struct {
 
 // Bulk makes the page an actor.BulkyReply.
 func (p *ShardSalvagePage) Bulk() *[]byte { return &p.Writes }
+
+// MethodCompareLog is served by a span manager. It takes a LogComparison, and returns it a page further.
+const MethodCompareLog = "compare-log"
+
+// A LogComparison finds out whether a retired log has any write that the home of a shard's position lacks.
+type LogComparison struct {
+	Log      keyspace.TableID  `json:"log"`
+	Position keyspace.Position `json:"position"`
+
+	Place []byte `json:"place,omitempty"` // Empty before the first page, and after the last.
+	Ahead bool   `json:"ahead,omitempty"` // It has such a write.
+}
 
 // SpanAt finds the span that holds a position of a table.
 func (m *Map) SpanAt(table string, p keyspace.Position) (Span, bool) {

@@ -181,6 +181,9 @@ type RetiredCopy struct {
 	PriorLoss    Epoch `json:"prior_loss,omitempty"`
 	ByAdoption   bool  `json:"by_adoption,omitempty"`
 	HomeWentBack bool  `json:"home_went_back,omitempty"`
+
+	Unread UnreadLogs `json:"unread,omitzero"` // With ByAdoption. See Adoption.
+
 	// Fence is the revision that fenced the span, if that failover counted on NewHome to have all that it had confirmed. A new
 	// home that cannot show that stays closed too. See Verification.
 	Fence Revision `json:"fence,omitempty"`

@@ -39,10 +39,15 @@ func (d *Directory) forgetUnlessShardsNeed(t *actor.Task, req adminapi.ForgetReq
 	}, req)
 }
 
-// shardsThatLoseACopy returns the shards that may be closed, and of which a request would delete a retired copy.
+// shardsThatLoseACopy returns the shards that may be closed, and of which a request would delete a retired copy, or a log that
+// they have yet to be compared with.
 func shardsThatLoseACopy(m *fleet.Map, req adminapi.ForgetRequest) []fleet.PlacedShard {
 	return slices.DeleteFunc(m.Shards(), func(s fleet.PlacedShard) bool {
-		return s.Span.LossEpoch == 0 || !slices.ContainsFunc(s.Span.RetiredCopies, forgottenBy(req, s.Span))
+		confirmed, _ := s.AsConfirmed(0)
+		losesLog := slices.ContainsFunc(s.Span.RetiredLogs, func(r fleet.RetiredLog) bool {
+			return logForgottenBy(req, s.Span)(r) && slices.Contains(confirmed.UnreadSince(0), r.Keeper)
+		})
+		return s.Span.LossEpoch == 0 || !losesLog && !slices.ContainsFunc(s.Span.RetiredCopies, forgottenBy(req, s.Span))
 	})
 }
 

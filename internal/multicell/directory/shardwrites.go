@@ -40,12 +40,17 @@ func (w shardWrites) of(s fleet.Span) kv.Timestamp {
 	return 0
 }
 
-// judgeRestartedShard records what is known of the disks of a cold shard, as its adoption retires its standby. If they lack a
-// write that was reported, the shard needs a repair. Otherwise it waits for that standby, or for an operator.
-func (d *draft) judgeRestartedShard(s fleet.Span, standby *fleet.RetiredCopy) {
+// shardMayBeIntact reports whether a span is a shard whose cold home is not known to have lost a write. Once adopted, it waits
+// for the standby and the keepers that it went without, or for an operator. Any other shard then needs a repair.
+func (d *draft) shardMayBeIntact(s fleet.Span) bool {
 	reported, onDisk := d.written.of(s), d.account(s, s.Home.Cell).LastWrite
-	if onDisk != 0 && onDisk < reported {
-		return
+	lacksReported := onDisk != 0 && onDisk < reported
+	return d.tableOf(s).Shards > 0 && !d.cells[s.Home.Cell].showsOldDisks() && !lacksReported
+}
+
+func unreadLogs(s fleet.Span) (names fleet.UnreadLogs) {
+	for i, log := range s.Keepers() {
+		names[i] = log.Table
 	}
-	standby.ByAdoption, standby.PriorLoss = true, s.LossEpoch
+	return names
 }

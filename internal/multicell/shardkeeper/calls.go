@@ -97,8 +97,15 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 		return status, placed, s.notReady(err)
 	}
 	settled := max(fleet.Epoch(gate.Settled), placed.Inherited)
-	confirmed, awaited := placed.AsConfirmed(settled)
+	confirmed, standbys := placed.AsConfirmed(settled)
 	old, replayable := confirmed.DroppedSince(settled)
+	logs, intact := s.logs.awaited(confirmed.UnreadSince(settled))
+	awaited := "" // A dead keeper is named first, since a live standby is checked by itself.
+	if replayable = replayable && intact; len(logs) > 0 {
+		awaited = "keeper in " + logs[0].Cell
+	} else if len(standbys) > 0 {
+		awaited = "standby in " + standbys[0]
+	}
 	if status.Reason = "it is being reopened"; s.holdsUp != nil && !errors.Is(s.holdsUp, errNeedsRepair) {
 		status.Reason = s.holdsUp.Error()
 	}
@@ -110,7 +117,7 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 		status.State, status.Reason = adminapi.ShardInRepair, "a restore of a backup, or `cellstone inventory check --repair`, has not finished"
 	case !replayable:
 		status.State, status.Reason = adminapi.ShardNeedsRepair, errNeedsRepair.Error()
-	case len(awaited) > 0 && !gate.Replaying:
+	case awaited != "" && !gate.Replaying:
 		status.State = adminapi.ShardUnconfirmed
 	case gate.Replaying:
 		if status.State, status.Replayed = adminapi.ShardReplaying, gate.Replayed; s.holdsUp == nil {
@@ -119,18 +126,18 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 	default:
 		status.State = adminapi.ShardClosed
 	}
-	if replayable && len(awaited) > 0 {
-		status.Reason = fmt.Sprintf("its cell restarted without its standby in %s, and it reopens by itself once that is back and has shown that "+
-			"nothing was lost; if no disk was put back, `cellstone inventory reopen %s %s --accept-loss` opens it now", awaited[0], s.Inventory, s.Cell)
+	if replayable && awaited != "" {
+		status.Reason = fmt.Sprintf("its cell restarted without its %s, and it reopens by itself once that is back and has shown that "+
+			"nothing was lost; if no disk was put back, `cellstone inventory reopen %s %s --accept-loss` opens it now", awaited, s.Inventory, s.Cell)
 	}
 	if old != nil {
 		status.DroppedIn = old.Cell
 	}
-	return status, confirmed, nil
+	return status, withoutUnreadLogs(confirmed), nil
 }
 
 // acceptLoss opens the shard, and gives up its dropped writes only if it cannot have them now. The operator's word takes the
-// place of an old standby's.
+// place of an old standby's or keeper's.
 func (s *keptShard) acceptLoss(t *actor.Task, req Request) (adminapi.ShardStatus, error) {
 	status, placed, err := s.examine(t, req)
 	unconfirmed := status.State == adminapi.ShardUnconfirmed

@@ -57,6 +57,7 @@ type keptShard struct {
 
 	openIn  fleet.Epoch // The latest loss epoch in which it was found open.
 	holdsUp error       // Why the last attempt to reopen it failed.
+	logs    logVerdicts
 
 	replayLeft time.Duration // See fleet.ShardSalvagePage.Left.
 }
@@ -120,6 +121,7 @@ func (k *Keeper) shardAt(table keyspace.TableID, p keyspace.Position) *keptShard
 func (k *Keeper) start(t *actor.Task, placed fleet.PlacedShard) *keptShard {
 	s := &keptShard{
 		keeper:   k,
+		logs:     logVerdicts{},
 		protocol: inventory.New(func() inventory.Layout { return k.maps.layout(placed.Inventory) }),
 		log:      k.config.Logger.With("inventory", placed.Inventory, "shard", placed.Shard.String()),
 	}

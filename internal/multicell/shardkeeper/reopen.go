@@ -43,6 +43,9 @@ func (s *keptShard) reopen(d TaskDriver, placed fleet.PlacedShard) error {
 	replayed := -1
 	wholeSince := func(settled uint64) bool { return placed.Span.WholeSince(max(fleet.Epoch(settled), placed.Inherited)) }
 	fetch := func(d inventory.Driver, settled uint64, place []byte) (dropped inventory.DroppedPage, _ error) {
+		if err := s.logs.compare(d.(TaskDriver).Task, placed, fleet.Epoch(settled)); err != nil {
+			return dropped, err
+		}
 		page, err := salvage(d.(TaskDriver), placed, fleet.Epoch(settled), place)
 		if err != nil {
 			return dropped, err

@@ -75,18 +75,32 @@ func (e *Manager) salvageLog(t *actor.Task, cursor fleet.SalvageCursor) (page fl
 	if l.Table != cursor.Table || l.span.First != cursor.From { // The map has changed since the last page.
 		cursor = *l.start()
 	}
-	log, err := stream.EndLog(t, l.Copy, l.span, 0)
+	page, place, err := l.list(t, cursor.Place, allowUncertain)
 	if err != nil {
 		return page, err
 	}
+	if cursor.Place = place; place != nil {
+		page.Next = &cursor
+	} else if len(logs) > 1 {
+		page.Next = logs[1].start()
+	}
+	return page, nil
+}
+
+// list returns a page of the log's writes that its span may lack, with no Next. The next place is nil after the last page.
+func (l retiredLog) list(t *actor.Task, place []byte, allowUncertain bool) (page fleet.SalvagePage, next []byte, _ error) {
+	log, err := stream.EndLog(t, l.Copy, l.span, 0)
+	if err != nil {
+		return page, nil, err
+	}
 	cut, exact := l.cut()
-	if page.Writes, cursor.Place, err = log.List(t, l.Copy, l.span, cut, cursor.Place); err != nil {
-		return page, err
+	if page.Writes, next, err = log.List(t, l.Copy, l.span, cut, place); err != nil {
+		return page, nil, err
 	}
 	if !exact {
 		w, compared := l.asRetiredCopy(log.Ahead), false
 		if page.Writes, compared = withoutKept(t, w, page.Writes); !compared && !allowUncertain {
-			return page, w.errNoHome()
+			return page, nil, w.errNoHome()
 		}
 	}
 	for i := range page.Writes {
@@ -94,10 +108,5 @@ func (e *Manager) salvageLog(t *actor.Task, cursor fleet.SalvageCursor) (page fl
 	}
 	page.Uncertain = !exact && len(page.Writes) > 0
 	page.Partial = exact && log.Start > cut && log.Through > cut
-	if cursor.Place != nil {
-		page.Next = &cursor
-	} else if len(logs) > 1 {
-		page.Next = logs[1].start()
-	}
-	return page, nil
+	return page, next, nil
 }

@@ -119,6 +119,7 @@ func (e *Manager) Methods() actor.Methods {
 		fleet.MethodRenewVia:    actor.Typed(e.renewVia),
 
 		fleet.MethodSalvageShard: actor.Typed(e.salvageShard),
+		fleet.MethodCompareLog:   actor.Typed(e.compareLog),
 	}
 }
 

@@ -41,3 +41,14 @@ func (e *Manager) salvageShard(t *actor.Task, req fleet.ShardSalvageRequest) (*f
 	}
 	return &fleet.ShardSalvagePage{Writes: writes, Next: answer.Place, Torn: answer.Torn, Left: answer.Left}, nil
 }
+
+// compareLog serves fleet.MethodCompareLog. A log is ahead if its salvage would list anything.
+func (e *Manager) compareLog(t *actor.Task, c fleet.LogComparison) (fleet.LogComparison, error) {
+	logs := e.retiredLogsFrom(fleet.SalvageCursor{Table: c.Log, From: c.Position})
+	if len(logs) == 0 || logs[0].Table != c.Log || logs[0].span.First > c.Position {
+		return c, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s has yet to hear that its log is retired", e.config.Name)
+	}
+	page, next, err := logs[0].list(t, c.Place, false)
+	c.Place, c.Ahead = next, len(page.Writes) > 0
+	return c, err
+}

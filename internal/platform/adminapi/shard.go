@@ -29,7 +29,7 @@ const (
 	ShardOpen        ShardState = "open"
 	ShardClosed      ShardState = "closed"       // It waits for the writes that a failover dropped.
 	ShardReplaying   ShardState = "replaying"    // It has some of them, and needs the rest.
-	ShardUnconfirmed ShardState = "unconfirmed"  // It has restarted, and only its old standby can show that its disks are not old.
+	ShardUnconfirmed ShardState = "unconfirmed"  // It has restarted, and only its old standby or keeper can show that its disks are not old.
 	ShardNeedsRepair ShardState = "needs_repair" // It may have lost writes on which the count of the stock relied.
 	ShardInRepair    ShardState = "in_repair"    // A repair or a restore has closed it, and has not finished.
 	ShardUnknown     ShardState = "unknown"      // It has had a failover, and does not answer.
