@@ -26,6 +26,19 @@ func (r *round) isLedByLoad(rng *Range) bool {
 // peakLoad is the higher of a range's two measures of load.
 func (r *Range) peakLoad() int { return max(r.Load, r.RecentLoad) }
 
+// awaitsLoads reports whether a cell is busy enough to overload a leader, and has a range whose load is still being measured.
+// That range looks idle, so a hand-over may follow.
+func awaitsLoads(v View, p Policy) bool {
+	total, measuring := 0, false
+	for i := range v.Ranges {
+		if rng := &v.Ranges[i]; !rng.sizedLikeMetadata() {
+			total += rng.RecentLoad
+			measuring = measuring || !rng.HasRecentLoad
+		}
+	}
+	return p.followsLoad() && measuring && total > p.SplitLoad/2
+}
+
 // leadByLoad gives each copyset the leaders that its load needs.
 func (r *round) leadByLoad() {
 	sets := r.copysets()

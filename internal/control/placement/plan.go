@@ -177,6 +177,9 @@ func (r *round) busy(rng *Range) bool {
 // Even reports whether nothing is left to order, nor will be once the nodes
 // that are recovering have become steady.
 func Even(v View, p Policy) bool {
+	if awaitsLoads(v, p.WithDefaults()) {
+		return false
+	}
 	v.Nodes, v.Ranges = slices.Clone(v.Nodes), slices.Clone(v.Ranges)
 	for i := range v.Nodes {
 		if v.Nodes[i].Health.Live() {

@@ -80,3 +80,18 @@ func TestASurgeSplitsNoRangeWithALargeBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyCellIsNotEvenWhileALoadIsBeingMeasured(t *testing.T) {
+	v := viewOf([]int{0, 1, 2})
+	for i := range 2 {
+		r := cell.NewRange(cell.RangeID(2+i), keyspace.Whole(1).Slice(i, 2), []cell.NodeID{1, 2, 3})
+		v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: 1, Age: time.Minute, HasRecentLoad: true})
+	}
+	v.Ranges[0].RecentLoad = 40_000
+	if !placement.Even(v, placement.Policy{}) {
+		t.Fatal("a cell whose leader can carry its load is not even")
+	}
+	if v.Ranges[1].HasRecentLoad = false; placement.Even(v, placement.Policy{}) {
+		t.Error("the cell is even, though its leader may turn out to have too much to do")
+	}
+}
