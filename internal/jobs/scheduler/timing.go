@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,10 +42,11 @@ func (s *Scheduler) keepTime(t *actor.Task) {
 
 // start lets a job's tasks start, if nothing is in their way. It is called again until they can, or never will.
 func (s *Scheduler) start(t *actor.Task, f *file, due engine.Due) {
-	waitsFor, err := s.awaited(t, due)
+	met, waitsFor, err := s.awaited(t, due)
 	if s.board(t); f.lost {
 		return
 	}
+	f.NoteMet(due, met)
 	switch failure, _ := errors.AsType[*adminapi.Error](err); {
 	case failure != nil && failure.Kind == adminapi.Invalid:
 		f.Abort(due, failure.Message)
@@ -68,21 +70,25 @@ func (s *Scheduler) acceptRun(t *actor.Task, f *file, due engine.Due) bool {
 	return !s.shardRoutes.awaitsStandby(f.ID) && s.await(t, f, f.sealFor(key, "run", false, t.Now()))
 }
 
-// awaited returns a job that has yet to succeed. The error is Invalid if one never will.
-func (s *Scheduler) awaited(t *actor.Task, due engine.Due) (name string, err error) {
+// awaited returns the jobs that have succeeded, and one that has yet to. The error is Invalid if one never will.
+func (s *Scheduler) awaited(t *actor.Task, due engine.Due) (met []string, waitsFor string, err error) {
 	found, err := s.prerequisites(t, due.Name, due.After)
 	if err != nil {
-		return "", err
+		return nil, "", err
 	}
 	for _, name := range due.After {
 		switch r := found[name]; {
 		case r.Outcome == "", !r.NextRun.IsZero() && !r.NextRun.After(due.Scheduled): // Its run for this time comes first.
-			return name, nil
-		case r.Outcome != adminapi.Succeeded:
-			return "", adminapi.Errorf(adminapi.Invalid, "bad_job", "it waited for job %s, which has %s", name, r.Outcome)
+			waitsFor = cmp.Or(waitsFor, name)
+		case r.Outcome == adminapi.Succeeded:
+			met = append(met, name)
+		case r.Outcome == adminapi.Stopped:
+			return nil, "", adminapi.Errorf(adminapi.Invalid, "bad_job", "it waited for job %s, which was stopped", name)
+		default:
+			return nil, "", adminapi.Errorf(adminapi.Invalid, "bad_job", "it waited for job %s, which has %s", name, r.Outcome)
 		}
 	}
-	return "", nil
+	return met, waitsFor, nil
 }
 
 // prerequisites asks about the jobs that one waits for, and those that they wait for. It refuses a cycle. Two submissions

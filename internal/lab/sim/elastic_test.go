@@ -36,7 +36,8 @@ func (o *owners) stopping() int {
 // dismissFiller keeps its long grace out of the final checks.
 func (o *owners) dismissFiller() {
 	o.filler.Stopped = true
-	o.unstopped(o.filler)
+	name := adminapi.JobRequest{Name: o.filler.Spec.Name}
+	o.await("stopping the filler", func() error { _, err := ask[struct{}](o.home(name.Name), scheduler.MethodStop, name); return err })
 	o.wait(time.Minute)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 	_ "time/tzdata" // For machines that have no time zones of their own.
+	"unicode"
 
 	"github.com/robfig/cron/v3"
 )
@@ -33,7 +34,9 @@ type Timetable struct {
 
 // Timetable returns a *FieldError if the schedule is not valid.
 func (s Schedule) Timetable() (t Timetable, err error) {
-	if t.zone, err = time.LoadLocation(s.Zone); err != nil || s.Zone == "Local" {
+	// A machine has other files beside its zones, such as localtime, which the next machine may read otherwise.
+	ownToMachine := s.Zone == "Local" || s.Zone != "" && !unicode.IsUpper(rune(s.Zone[0]))
+	if t.zone, err = time.LoadLocation(s.Zone); err != nil || ownToMachine {
 		return t, require(false, "schedule.zone", "%.80q is no time zone; write it as in Europe/Paris or UTC", s.Zone)
 	}
 	if strings.Contains(s.Cron, "TZ=") || strings.Contains(s.Cron, "@every") || len(s.Cron) > 256 {
@@ -48,8 +51,14 @@ func (s Schedule) Timetable() (t Timetable, err error) {
 }
 
 // After returns the first time after another. It goes by the zone's clocks, so a time that they show twice comes once.
-// One that they skip comes as much later as they have jumped.
+// One that they skip comes as much later as they have jumped. As in cron, a schedule for every hour takes no notice of jumps.
 func (t Timetable) After(last time.Time) time.Time {
+	const everyHour = 1<<24 - 1
+	if t.cron.(*cron.SpecSchedule).Hour&everyHour == everyHour {
+		if next := t.cron.Next(last.In(t.zone)); !next.IsZero() {
+			return next.UTC()
+		}
+	}
 	const longestJump = 3 * time.Hour
 	var first time.Time
 	for shown := clockOf(last.In(t.zone)).Add(-longestJump); ; {

@@ -72,6 +72,8 @@ const (
 	EnvAddrs = "CELLSTONE_ADDRS" // EnvAddr, and then some other nodes, with commas between.
 	EnvCA    = "CELLSTONE_CA"    // The path of the authority's certificate, if the fleet has TLS.
 
+	EnvScheduled = "CELLSTONE_SCHEDULED" // The time of this run, for a job with a schedule.
+
 	envPort = "CELLSTONE_PORT_"
 )
 

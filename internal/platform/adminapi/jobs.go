@@ -102,6 +102,9 @@ type JobRun struct {
 	State     JobState  `json:"state"`
 }
 
+// Ran is false of a time that was skipped or missed.
+func (r JobRun) Ran() bool { return r.State != Skipped && r.State != Missed }
+
 // A JobVersion is a template that a job has had.
 type JobVersion struct {
 	Number    int       `json:"number"`

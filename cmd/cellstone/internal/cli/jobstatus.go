@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,6 +87,10 @@ func jobHeadline(s adminapi.JobStatus) string {
 	}
 	if !s.NextRun.IsZero() {
 		line += fmt.Sprintf(" Its next run is at %s.", s.NextRun.Format(time.RFC3339))
+	}
+	if passed := slices.DeleteFunc(slices.Clone(s.Runs), adminapi.JobRun.Ran); len(passed) > 0 {
+		last := passed[len(passed)-1]
+		line += fmt.Sprintf("\nOf its last %d times, %d did not run. The latest, %s, was %s.", len(s.Runs), len(passed), last.Scheduled.Format(time.RFC3339), last.State)
 	}
 	if s.RolledBackBy != "" {
 		line += fmt.Sprintf("\nThe last update was rolled back by %s.", s.RolledBackBy)

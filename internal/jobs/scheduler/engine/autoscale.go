@@ -37,7 +37,10 @@ type need struct {
 // Autoscaling returns the services whose counts follow their loads.
 func (d *Shard) Autoscaling() []string { return d.namesOf(d.scaling, (*part).autoscales) }
 
-func (p *part) autoscales() bool { return p.Spec.Scale != nil && p.Outcome == "" && p.isHead() }
+// autoscales is false after a rollback to a version that states no CPU, of which the target would be a share.
+func (p *part) autoscales() bool {
+	return p.Spec.Scale != nil && p.Spec.CPU > 0 && p.Outcome == "" && p.isHead()
+}
 
 // CountForLoad takes the status of all of a service's tasks, and returns how many it should have, if that is another number.
 func (d *Shard) CountForLoad(name string, tasks []adminapi.TaskStatus) (count int, differs bool) {

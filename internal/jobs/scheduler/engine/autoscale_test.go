@@ -70,3 +70,16 @@ func TestAServiceFollowsItsLoad(t *testing.T) {
 		t.Error("it was scaled beyond its greatest count")
 	}
 }
+
+func TestARollbackToAVersionWithNoCPUKeepsTheCount(t *testing.T) {
+	r, unscaled := newRig(0, largeNode), scaledService(6)
+	unscaled.Spec.CPU, unscaled.Spec.Scale = 0, nil
+	r.shard.Submit(unscaled)
+	r.shard.Submit(scaledService(6))
+	if err := r.shard.RollBack("shop", "", job.TableAccess{}, func(string) bool { return true }); err != nil {
+		t.Fatal(err)
+	}
+	if counts := r.serve(time.Minute, map[int]time.Duration{}, func() job.CPU { return 36_000 }); len(counts) > 0 {
+		t.Errorf("it went through %v", counts)
+	}
+}

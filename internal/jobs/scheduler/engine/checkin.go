@@ -150,7 +150,7 @@ func (l *lease) order(left time.Duration) job.Order {
 		order.Grace = time.Duration(l.task.part.Spec.Grace)
 	}
 	if t := l.task; !l.listed {
-		order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
+		order.Spec, order.Boot, order.Pool = t.part.templateFor(t.index), t.Boot, l.pool
 		order.Granted, order.Class = t.Granted, l.class()
 	}
 	return order

@@ -28,6 +28,9 @@ func (d *Shard) Submit(req adminapi.SubmitRequest) (change string, err error) {
 func (d *Shard) submit(req adminapi.SubmitRequest) (change string, err error) {
 	p, spec := d.parts[req.Spec.Name], req.Spec
 	switch {
+	case req.Again && spec.Schedule != nil:
+		return "", adminapi.Errorf(adminapi.Invalid, "bad_job", "a job with a schedule runs only at its times, and cannot be run again at once").
+			Advise("Run it under another name, without the schedule.")
 	case d.Has(req):
 		return adminapi.JobUnchanged, nil
 	case p == nil && len(d.parts) >= maxJobs:
@@ -40,10 +43,13 @@ func (d *Shard) submit(req adminapi.SubmitRequest) (change string, err error) {
 	case p == nil:
 		d.add(d.newJob(req))
 		return adminapi.JobCreated, nil
-	case p.Ended != 0:
+	case p.Next != 0 && (spec.Schedule == nil || !p.betweenRuns()):
+		return "", adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "%s has a schedule, so only a job with one can take its place, and only between two runs", spec.Name).
+			Advise("Wait for that, choose another name, or run `cellstone job stop %s`.", spec.Name)
+	case p.Ended != 0, p.Next != 0:
+		p.keepLastRun()
 		j := d.newJob(req)
 		j.Reused = true
-		p.keepLastRun()
 		p.follow(j)
 		return adminapi.JobCreated, nil
 	case p.Outcome != "":
@@ -62,9 +68,9 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 		return false
 	}
 	spec := req.Spec
-	if spec.Kind != job.Service {
-		// A batch job is the same job whoever submits it. A service passes to its latest submitter, by a rolling
-		// update, which is how its submitter's token is replaced.
+	if spec.Kind != job.Service && spec.Schedule == nil {
+		// A job that runs once is the same job whoever submits it. A service or a schedule passes to its latest
+		// submitter, which is how its submitter's token is replaced.
 		spec.Delegation = p.Spec.Delegation
 	}
 	if _, repeated := p.firstAnswer(req); repeated {

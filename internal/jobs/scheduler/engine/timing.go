@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const maxRuns = 50
 type Timing struct {
 	Held    bool         `json:"held,omitempty"`    // None of its tasks may start.
 	Started kv.Timestamp `json:"started,omitempty"` // When it was no longer held, if it ever was.
+
+	// Met are the jobs that it waits for and that have succeeded. They may since have been forgotten, or run again.
+	Met []string `json:"met,omitempty"`
 
 	// These are for a job with a schedule. Next is zero once the job has been stopped.
 	Scheduled kv.Timestamp `json:"scheduled,omitempty"` // Of this run.
@@ -55,13 +59,19 @@ func (d *Shard) firstTiming(spec job.Spec) (t Timing) {
 	t.Held = spec.Schedule != nil || len(spec.After) > 0
 	if spec.Schedule != nil {
 		last := d.board.wall
-		if p := d.parts[spec.Name]; p != nil && p.Started != 0 {
-			last = max(last, p.Scheduled)
+		if p := d.parts[spec.Name]; p != nil && len(p.Runs) > 0 {
+			last = max(last, p.Runs[len(p.Runs)-1].Scheduled)
 		}
 		t.Scheduled = after(*spec.Schedule, last)
 		t.Next = after(*spec.Schedule, t.Scheduled)
 	}
 	return t
+}
+
+// betweenRuns reports whether no run of a scheduled job is under way or due.
+func (p *part) betweenRuns() bool {
+	wall := p.shard.board.wall
+	return wall < p.Next && (p.Ended != 0 || p.Held && wall < p.Scheduled)
 }
 
 func (p *part) isTimed() bool {
@@ -73,11 +83,14 @@ type Due struct {
 	Name      string
 	Serial    job.LeaseEpoch
 	Scheduled time.Time // Zero without a schedule.
-	After     []string
+	After     []string  // Those that have yet to be seen to succeed.
 }
 
 // KeepTime accepts the runs that are due, and fails the jobs that are past their time limits. It returns those that are held.
 func (d *Shard) KeepTime() (due []Due) {
+	if !d.active() { // It may yet be told of a later run.
+		return nil
+	}
 	for _, name := range d.namesOf(d.timed, (*part).isTimed) {
 		p, wall := d.parts[name], d.board.wall
 		p.enforceTimeLimit()
@@ -85,7 +98,8 @@ func (d *Shard) KeepTime() (due []Due) {
 			p.catchUp()
 		}
 		if p.Held && p.Outcome == "" && wall >= p.Scheduled {
-			due = append(due, Due{name, p.Serial, timeOf(p.Scheduled), p.Spec.After})
+			unmet := slices.DeleteFunc(slices.Clone(p.Spec.After), func(other string) bool { return slices.Contains(p.Met, other) })
+			due = append(due, Due{name, p.Serial, timeOf(p.Scheduled), unmet})
 		}
 	}
 	return due
@@ -131,15 +145,19 @@ func (p *part) catchUp() {
 }
 
 func (p *part) noteRuns(j Job, runs []pastRun) {
+	p.setRuns(runs)
+	p.revise(j)
+}
+
+func (p *part) setRuns(runs []pastRun) {
 	slices.SortStableFunc(runs, func(a, b pastRun) int { return cmp.Compare(a.Scheduled, b.Scheduled) })
 	p.Runs = runs[max(0, len(runs)-maxRuns):]
-	p.revise(j)
 }
 
 // keepLastRun is for a job that another is about to replace.
 func (p *part) keepLastRun() {
 	if p.Scheduled != 0 && p.Ended >= p.Scheduled {
-		p.Runs = append(p.Runs[max(0, len(p.Runs)+1-maxRuns):], pastRun{p.Scheduled, p.Outcome})
+		p.setRuns(append(slices.Clone(p.Runs), pastRun{p.Scheduled, p.Outcome}))
 	}
 }
 
@@ -159,6 +177,15 @@ func (d *Shard) Start(due Due) bool {
 		p.revise(j)
 	}
 	return p != nil
+}
+
+// NoteMet says that some of the jobs which one waits for have succeeded.
+func (d *Shard) NoteMet(due Due, met []string) {
+	if p := d.heldPart(due); p != nil && len(met) > 0 {
+		j := p.Job
+		j.Met = slices.Concat(j.Met, met)
+		p.revise(j)
+	}
 }
 
 // Abort fails a job that is due, and can never start.
@@ -182,6 +209,17 @@ func (p *part) whyHeld() string {
 		return "its first run is at " + timeOf(p.Scheduled).Format(time.RFC3339)
 	}
 	return cmp.Or(p.heldFor, "it is about to start")
+}
+
+// templateFor returns what a node needs to start a task. A task can run twice, and can tell so by its scheduled time.
+func (p *part) templateFor(index int) *job.Template {
+	template := *p.versionFor(index).Template
+	if p.Scheduled != 0 {
+		env := map[string]string{}
+		maps.Copy(env, template.Env)
+		env[job.EnvScheduled], template.Env = timeOf(p.Scheduled).Format(time.RFC3339), env
+	}
+	return &template
 }
 
 // nextRun returns the first time that has yet to come.

@@ -75,6 +75,10 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change whether it is preemptible").
 			Advise("Run it under another name, and then stop %s.", spec.Name)
 	}
+	if spec.Team == "" && j.Spec.Team != "" { // The file may have had its team from a token.
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "%s is a service of team %s, and this would leave it with none", spec.Name, j.Spec.Team).
+			Advise("Give it `team: %s`, or stop it first.", j.Spec.Team)
+	}
 	if j.keepsCount(spec) {
 		spec.Count = spec.Scale.Clamp(j.Spec.Count)
 	} else {
@@ -82,8 +86,9 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 	}
 	if j.Spec.Count == 0 {
 		j.endUpdate() // There is no task to keep in service, so no old version is started again.
-	} else if spec.Digest() != p.versions[0].digest {
-		j.beginUpdate(spec, spec.Update.Canary > 0)
+	} else if digest := spec.Digest(); digest != p.versions[0].digest {
+		goesBack := digest == p.versions[len(p.versions)-1].digest // All its tasks have run that.
+		j.beginUpdate(spec, spec.Update.Canary > 0 && !goesBack)
 	} else if j.gated() && spec.Update.Canary == 0 {
 		j.Gate = ""
 	}

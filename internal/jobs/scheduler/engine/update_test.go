@@ -32,3 +32,27 @@ func TestAFileKeepsTheScaledCountUnlessItsOwnHasChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningTheOldFileAtACanaryNeedsNoPromotion(t *testing.T) {
+	r, old := newRig(0, largeNode), specOf("shop", cell.PoolBatch, 3)
+	old.Spec.Kind, old.Spec.Update.Canary = job.Service, 1
+	next := old
+	next.Spec.Command = job.Command{"v2"}
+	r.shard.Submit(old)
+	if r.shard.Submit(next); r.statusOf("shop").Phase != adminapi.Canary {
+		t.Fatalf("the update is %q", r.statusOf("shop").Phase)
+	}
+	if r.shard.Submit(old); r.statusOf("shop").Phase != adminapi.Rolling {
+		t.Errorf("the way back is %q", r.statusOf("shop").Phase)
+	}
+}
+
+func TestAServiceDoesNotLoseItsTeamByOmission(t *testing.T) {
+	r, req := newRig(0, largeNode), specOf("shop", cell.PoolBatch, 3)
+	req.Spec.Kind, req.Spec.Team = job.Service, "search"
+	r.shard.Submit(req)
+	req.Spec.Team = ""
+	if _, err := r.shard.Submit(req); err == nil || r.statusOf("shop").Team != "search" {
+		t.Errorf("its team is %q: %v", r.statusOf("shop").Team, err)
+	}
+}
