@@ -22,6 +22,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -163,6 +164,18 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	b.photograph("cell")
 }
 
+func TestThePageShowsTeamsPreemptionsAndSchedules(t *testing.T) {
+	s, nightly := afterAFailover(t), jobOn("index")
+	nightly.Team, nightly.Preemptible, nightly.Counts.Preemptions, nightly.NextRun = "search", true, 3, time.Now().Add(time.Hour)
+	s.jobs = []adminapi.JobStatus{nightly}
+	quota := adminapi.Quota{Team: "search", Quota: job.Quota{CPU: new(40 * job.Core), MaxPriority: new(60)}}
+	s.teams.Quotas = []adminapi.QuotaUse{{Quota: quota, Used: job.Resources{CPU: 5 * job.Core / 2, Memory: 3 << 30}}}
+	b := serve(t, s)
+	b.awaitText("#jobs", `index team search[^]*next run: [^]*preemptible; gave way 3 times`)
+	b.awaitText("#teams", `search\s+2.5 of 40\s+3 GiB\s+60`)
+	b.photograph("teams")
+}
+
 func TestNoNameIsTakenForMarkup(t *testing.T) {
 	s, x := newStage(t), hostile
 	node := adminapi.NodeStatus{Name: x, Cell: x, Domain: x, Pool: x, Loan: x, Addr: "there", State: adminapi.NodeState(x)}
@@ -174,9 +187,10 @@ func TestNoNameIsTakenForMarkup(t *testing.T) {
 	s.jobs, s.output = []adminapi.JobStatus{jobOn(x, x)}, map[string][]adminapi.OutputLine{"there": {{Text: x}}}
 	s.jobs[0].Reason, s.jobs[0].Spec.Command = x, []string{x}
 	s.loans, s.events = []adminapi.Loan{{Name: x, From: x, WaitsFor: x}}, []adminapi.Event{{Actor: x, Action: x, Subject: x, Detail: x, Outcome: x}}
+	s.teams = adminapi.QuotaList{Quotas: []adminapi.QuotaUse{{Quota: adminapi.Quota{Team: x}}}, Silent: []string{x}}
 
 	b, quoted := serve(t, s), regexp.QuoteMeta(x)
-	for _, panel := range []string{"#verdict", "#problems", "#cells", "#streams", "#ranges", "#jobs", "#loans", "#events"} {
+	for _, panel := range []string{"#verdict", "#problems", "#cells", "#streams", "#ranges", "#jobs", "#teams", "#loans", "#events"} {
 		b.awaitText(panel, quoted)
 	}
 	for link, detail := range map[string]string{".cell": "#detail td", "#problems a": "#detail td", "#jobs a": "#detail .output"} {

@@ -56,6 +56,7 @@ func Handle(ctx context.Context, mux *http.ServeMux, node adminapi.Client) {
 	c.explained = newFeed(ctx, slowly, c.explainJobs)
 	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) { servePage(w, http.StatusOK) })
 	mux.Handle("GET "+FeedPath+"fleet", c.fleet)
+	mux.Handle("GET "+FeedPath+"teams", newFeed(ctx, slowly, c.viewTeams))
 	mux.Handle("GET "+FeedPath+"loans", newFeed(ctx, slowly, node.Loans))
 	mux.Handle("GET "+FeedPath+"events", newFeed(ctx, slowly, c.viewEvents))
 	mux.HandleFunc("GET "+FeedPath+"jobs", c.serveJobs)
@@ -69,6 +70,10 @@ func (c *console) serveJobs(w http.ResponseWriter, r *http.Request) {
 	} else {
 		c.jobs.ServeHTTP(w, r)
 	}
+}
+
+func (c *console) viewTeams(ctx context.Context) (adminapi.QuotaList, error) {
+	return adminapi.MethodQuotas.Call(ctx, c.node, nil)
 }
 
 func (c *console) viewEvents(ctx context.Context) (adminapi.EventList, error) {

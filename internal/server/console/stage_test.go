@@ -25,6 +25,7 @@ type stage struct {
 	jobs   []adminapi.JobStatus
 	output map[string][]adminapi.OutputLine // By the node's address.
 	loans  []adminapi.Loan
+	teams  adminapi.QuotaList
 	events []adminapi.Event
 }
 
@@ -35,6 +36,7 @@ func newStage(t *testing.T) *stage {
 	answer(s, adminapi.MethodEvents.Name, func(string, adminapi.EventsRequest) (adminapi.EventList, error) {
 		return adminapi.EventList{Events: s.events}, nil
 	})
+	answer(s, "quotas", func(string, struct{}) (adminapi.QuotaList, error) { return s.teams, nil })
 	answer(s, "jobs", s.listJobs)
 	answer(s, "job-status", s.findJob)
 	answer(s, adminapi.MethodOutput.Name, func(addr string, _ adminapi.OutputRequest) (adminapi.OutputPage, error) {

@@ -1,4 +1,4 @@
-// Jobs with their output, loans, and events.
+// Jobs with their output, teams, loans, and events.
 
 const jobTones = { queued: "warn", running: "accent", succeeded: "good", failed: "bad", stopped: "faint", unknown: "warn" };
 const stateBadge = (state) => badge(jobTones[state], state);
@@ -8,14 +8,14 @@ function showJobs({ value, error }) {
   const rows = jobs.map((j) => [
     [h("b", link({ job: j.name }, j.name)), j.team && h("span.faint", ` team ${j.team}`), j.reason && h("div.reason", j.reason),
       j.next_run && h("div.reason", `next run: ${new Date(j.next_run).toLocaleString()}`)],
-    stateBadge(j.state), j.kind, poolOf(j), progressOf(j)]);
+    stateBadge(j.state), j.kind, poolOfJob(j), progressOf(j)]);
   show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued${tasks.unknown ? `, ${whole(tasks.unknown)} unknown` : ""}`),
     warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so some jobs may be missing, and the state of the tasks there is unknown.`),
     rows.length > 0 ? table(["Job", "State", "Kind", "Pool", ">Tasks"], rows) : !error && nothing("There are no jobs."),
     total > jobs.length && nothing(`And ${plural(total - jobs.length, "more job")}: see cellstone job list.`));
 }
 
-const poolOf = (job) => (job.preemptible ? [job.pool, h("div.reason", `preemptible; gave way ${plural(job.counts.preemptions ?? 0, "time")}`)] : job.pool);
+const poolOfJob = (job) => (job.preemptible ? [job.pool, h("div.reason", `preemptible; gave way ${plural(job.counts.preemptions ?? 0, "time")}`)] : job.pool);
 
 const progressOf = (job) =>
   h("span.whole", Object.keys(jobTones).filter((state) => job.counts[state]).map((state) => `${whole(job.counts[state])} ${state}`).join(", "));
@@ -27,7 +27,7 @@ function jobDetail(name, chosen, { value: job, error } = {}) {
     t.state !== "unknown" && t.runs, t.exit_code, h("span.reason", t.reason)]);
   return [
     heading(name, stateBadge(job.state)),
-    factList([["Kind", job.kind], job.team && ["Team", job.team], ["Pool", poolOf(job)], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
+    factList([["Kind", job.kind], job.team && ["Team", job.team], ["Pool", poolOfJob(job)], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
     h("div", h("p.command", h("code", (job.command ?? []).map(quoted).join(" "))), warning(error || job.reason)),
     h("div.tasks", table(["Task", "State", "Node", ">Runs", ">Exit", "Why"], rows),
       job.count > rows.length && nothing(`And ${plural(job.count - rows.length, "more task")}: see cellstone job status.`)),
@@ -47,6 +47,15 @@ function outputOf({ lines, unread, unasked, restricted }) {
     warning(restricted && "This job may use tables that your token may not, so its command and output are hidden."),
     warning(unread && `No answer from ${unread.join(", ")}, so what was printed there is missing.`),
     unasked > 0 && nothing(`${plural(unasked, "more node")} ran this job. Choose a task to see its own output.`));
+}
+
+const ofQuota = (used, limit, format) => h("span.whole", limit == null ? format(used) : `${format(used)} of ${format(limit)}`);
+
+function showTeams({ value, error }) {
+  const { quotas = [], silent } = value ?? {};
+  const rows = quotas.map((q) => [h("b", q.team), ofQuota(q.used.cpu, q.cpu, compact), ofQuota(q.used.memory, q.memory, bytes), q.max_priority]);
+  show("teams", heading("Teams"), warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so the tasks there are not counted.`),
+    rows.length > 0 ? h("div.scroll", table(["Team", ">CPU", ">Memory", ">Max priority"], rows)) : !error && nothing("No team has a quota or a task."));
 }
 
 const loanTones = { lending: "warn", active: "lent", returning: "warn", returned: "faint" };

@@ -128,6 +128,7 @@ takeToken();
 setInterval(showContact, pollEvery);
 follow(() => "fleet", drawFleet);
 follow(() => "jobs", (edition) => showJobs((latest.jobs = edition)));
+follow(() => "teams", (edition) => showTeams((latest.teams = edition)));
 follow(() => "loans", (edition) => showLoans((latest.loans = edition)));
 follow(() => "events", (edition) => showEvents((latest.events = edition), latest.fleet?.value?.changes ?? []));
 follow(jobFeed, (edition, feed) => {
