@@ -52,7 +52,7 @@ function outputOf({ lines, unread, unasked, restricted }) {
 const ofQuota = (used, limit, format) => h("span.whole", limit == null ? format(used) : `${format(used)} of ${format(limit)}`);
 
 function showTeams({ value, error }) {
-  const { quotas = [], silent } = value ?? {};
+  const quotas = value?.quotas ?? [], silent = value?.silent;
   const rows = quotas.map((q) => [h("b", q.team), ofQuota(q.used.cpu, q.cpu, compact), ofQuota(q.used.memory, q.memory, bytes), q.max_priority]);
   show("teams", heading("Teams"), warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so the tasks there are not counted.`),
     rows.length > 0 ? h("div.scroll", table(["Team", ">CPU", ">Memory", ">Max priority"], rows)) : !error && nothing("No team has a quota or a task."));
