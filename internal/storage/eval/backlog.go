@@ -132,25 +132,43 @@ func (o *Backlog) trim(now kv.Timestamp) bool {
 	return true
 }
 
-// dropSlowest gives up the slowest follower, and with it the entries that only it needed. It reports whether the
-// floor rose. A keeper that is slower still is not given up, but goes on after a gap.
-func (o *Backlog) dropSlowest(now kv.Timestamp) (trimmed bool) {
-	if spare := o.spareForFollowers(); o.keeperNeeds() < spare {
+// dropSlowest gives up the slowest follower, and with it the entries that only it needed. A keeper that is slower still is not
+// given up, but goes on after a gap.
+func (e *Evaluator) dropSlowest() {
+	meta := &e.batch.Meta
+	o := &meta.Span.Backlog
+	spare := o.spareForFollowers()
+	forKeeper := o.keeperNeeds() < spare
+	if forKeeper {
 		o.Keepers.Gap = spare
 	} else if f := o.slowest(); f != nil {
 		f.Lost = true
 	}
-	trimmed = o.trim(now)
+	e.batch.Trim = o.trim(meta.Clock) || e.batch.Trim
+	// A keeper is passed over again and again, so what the followers still need must go on counting.
+	if forKeeper {
+		if counted, _ := e.countTrimmed(); counted {
+			return
+		}
+	}
 	o.Trimmed = o.Written
-	return trimmed
 }
 
-// add accounts for an entry, and reports whether the floor rose. Past limit the
-// slowest follower is given up, so that a backlog never fills the disk.
-func (o *Backlog) add(meta *Meta, size int, limit uint64) (trimmed bool) {
-	if o.Size() > limit {
-		trimmed = o.dropSlowest(meta.Clock)
+// countTrimmed finds out how many bytes lie below the floor. It can only if the store has the next entry.
+func (e *Evaluator) countTrimmed() (counted bool, _ error) {
+	o := &e.batch.Meta.Span.Backlog
+	for entry, err := range e.view.reader.Backlog(e.bounds, o.Floor) {
+		if err != nil {
+			return false, err
+		}
+		o.Trimmed = min(o.Written, max(o.Trimmed, ReadMeta(codec.NewReader(entry)).Span.Backlog.Written-uint64(len(entry))))
+		return true, nil
 	}
+	return false, nil
+}
+
+// add accounts for an entry.
+func (o *Backlog) add(meta *Meta, size int) {
 	incoming := &o.Followers[1]
 	copied := o.Followers[0].Copied >= o.Last && (!incoming.Counted || incoming.Copied >= o.Last)
 	if copied {
@@ -160,7 +178,6 @@ func (o *Backlog) add(meta *Meta, size int, limit uint64) (trimmed bool) {
 		o.Keepers.Fresh = meta.Time
 	}
 	o.Last, o.Written = meta.Clock, o.Written+uint64(size)
-	return trimmed
 }
 
 func (o *Backlog) drained() bool {
@@ -190,8 +207,7 @@ func (e *Evaluator) enforceBacklogShare() {
 	if !e.overBacklogShare() {
 		return
 	}
-	meta := &e.batch.Meta
-	e.batch.Trim = meta.Span.Backlog.dropSlowest(meta.Clock) || e.batch.Trim
+	e.dropSlowest()
 	e.stamp = true
 }
 

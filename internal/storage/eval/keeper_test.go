@@ -172,6 +172,27 @@ func TestAfterAnOverflowAKeeperVouchesOnlyForLaterEntries(t *testing.T) {
 	}
 }
 
+// Seed 675002 of TestHastyKeeperSeeds showed this.
+func TestASilentKeeperLetsNoSlowBackfillOutgrowTheBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowness int
+		lost     bool
+	}{"keeps up": {1, false}, "falls behind": {4, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newKeptHome(t, tables{0, incomingCopy})
+			sent := []kv.Timestamp{0}
+			for i := range 80 {
+				r.write("k", strings.Repeat("x", 64<<10))
+				answer, _ := r.pull(eval.Pull{Follower: incomingCopy, Close: true, After: sent[i], Copied: sent[i/c.slowness]})
+				sent = append(sent, answer.To)
+			}
+			if backlog := r.state.Meta.Span.Backlog; backlog.Followers[1].Lost != c.lost {
+				t.Errorf("the backlog is %+v", backlog)
+			}
+		})
+	}
+}
+
 func TestAColdHomeIsComparedWithItsKeepers(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*eval.LogExtent)

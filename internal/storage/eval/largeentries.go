@@ -46,15 +46,14 @@ func (l largeEntries) largest(o *Backlog) (size uint64) {
 	return size
 }
 
-// addToBacklog accounts for the entry that is being sealed.
+// addToBacklog accounts for the entry that is being sealed. Past the limit the slowest follower is given up, so that a backlog
+// never fills the disk.
 func (e *Evaluator) addToBacklog(size int) {
 	meta := &e.batch.Meta
 	o := &meta.Span.Backlog
-	limit := e.limits.BacklogSize
-	if o.Size() > limit {
-		limit += e.largeEntries.largest(o)
+	if limit := e.limits.BacklogSize; o.Size() > limit && o.Size() > limit+e.largeEntries.largest(o) {
+		e.dropSlowest()
 	}
-	trimmed := o.add(meta, size, limit)
-	e.batch.Trim = e.batch.Trim || trimmed
+	o.add(meta, size)
 	e.largeEntries = e.largeEntries.with(o, uint64(size))
 }
