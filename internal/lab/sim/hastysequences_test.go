@@ -77,7 +77,7 @@ func (o *hastyOperator) giveUp(s *site) {
 	o.excuseAllBut(s, nil)
 	_, err := ask[adminapi.Forgotten](o.directory, directory.MethodForget, adminapi.ForgetRequest{Cell: s.name, All: true})
 	o.step("forget %s: %v", s.name, err)
-	o.held[s], o.gaveUp = held, true
+	o.held[s], o.gaveUp, o.lastGivenUp = held, true, o.now
 	if refusal, failed := errors.AsType[*adminapi.Error](err); !failed {
 		o.note(cellGivenUp, nil)
 	} else if refusal.Kind == adminapi.Refused {

@@ -23,6 +23,8 @@ type receipts struct {
 	wentBack  map[*site]bool // The cells whose disks have been changed.
 	checkouts []func()       // Of baskets. Each works once.
 	visitors  int
+
+	lastGivenUp time.Duration // When an operator last forgot a cell.
 }
 
 // A receipt is for a key that is written once, unless it has shows.
@@ -224,12 +226,7 @@ func (rs *receipts) servedRows(s fleet.Span) map[string][]byte {
 // mustListLostOp checks what a transaction did to its other key. While no cell has gone back, all that was dropped is
 // owed. Otherwise a salvage can only compare two copies, and owes a delete only if its key is still back.
 func (rs *receipts) mustListLostOp(r *receipt, dropped, present bool) {
-	key, exact := string(r.op.Key), len(rs.wentBack) == 0
-	// A span that was given up has lost writes which no backlog kept. Its copies list their rows, and a basket that is gone left none.
-	if uint64(rs.spanFor(r).Emptied) > r.epoch {
-		tag, isBasket := strings.CutSuffix(key, "basket")
-		exact = exact && !(isBasket && (r.op.TTL != 0 || rs.listed[listing{tag + "order", false}]))
-	}
+	key, exact := string(r.op.Key), len(rs.wentBack) == 0 && !rs.leftNoRow(r)
 	switch {
 	case r.op.Kind == kv.Delete && (present && !r.undone || present && dropped || exact && dropped):
 		rs.must(rs.listed[listing{key, true}], "a lost delete: no salvage listed that of %s (present: %v, used again: %v) by %v", key, present, r.undone, r)
@@ -240,4 +237,13 @@ func (rs *receipts) mustListLostOp(r *receipt, dropped, present bool) {
 			rs.tally[lostExpiredListed]++
 		}
 	}
+}
+
+// leftNoRow reports whether a write's key had expired, or was a basket that had become a listed order, when its span was given up.
+// No backlog kept such a span's writes, so a salvage can list only its rows. A basket that was used again has one.
+func (rs *receipts) leftNoRow(r *receipt) bool {
+	tag, isBasket := strings.CutSuffix(string(r.op.Key), "basket")
+	ordered := isBasket && r.key != tag+"return" && rs.listed[listing{tag + "order", false}]
+	expired := r.op.TTL != 0 && r.acked+r.op.TTL <= rs.lastGivenUp
+	return uint64(rs.spanFor(r).Emptied) > r.epoch && (ordered || expired)
 }
