@@ -16,7 +16,7 @@ func (w *world) learn(s *state, c int, revision uint8) {
 		if f.id == 0 || int(f.cell) != c {
 			return
 		}
-		if *into = (store{id: f.id}); s.held(f) != nil {
+		if *into = (store{id: f.id, unverified: w.candidates && into != &rows}); s.held(f) != nil {
 			*into = *s.held(f)
 		} else if s.used.restores > 0 && int(s.imageOf) == c+1 {
 			into.cold = true // The lost disks may have had it.
@@ -146,7 +146,7 @@ func (w *world) pull(s *state, c int, log, delay bool) {
 		w.holdUp(s, m)
 	} else {
 		w.receive(s, m)
-		st.cold = false
+		st.cold, st.unverified = false, false
 	}
 }
 
@@ -154,6 +154,9 @@ func (w *world) pull(s *state, c int, log, delay bool) {
 func (w *world) confirm(s *state, c int, log, delay bool) {
 	f, home, place := s.link(c, log)
 	if place < 0 || s.held(f).through <= s.disks[home].role.followers[place].copied {
+		return
+	}
+	if r := s.known(c); r.candidate && f == r.followers[keeper] && !w.candidateConfirms { // The home knows nothing of candidates.
 		return
 	}
 	if m := (message{follower: f, home: uint8(home), confirmation: true, to: s.held(f).through}); delay {
@@ -229,7 +232,7 @@ func (w *world) readTail(s *state, c, i int) {
 	if int(r.home.cell) != c || d.role.open || r.tails[i].id == 0 || r.retired {
 		return
 	}
-	log := store{}
+	log := store{unverified: w.candidates}
 	if held := s.held(r.tails[i]); held != nil {
 		log = *held
 	} else if s.disks[r.tails[i].cell].revision >= d.revision {
@@ -241,7 +244,7 @@ func (w *world) readTail(s *state, c, i int) {
 		log.through = min(log.through, s.polled[i])
 		log.writes &= upTo(log.through)
 	}
-	if (log.cold || log.wentBack) && !w.trustColdKeeper || log.floor > d.rows.through && !w.noGapCheck {
+	if log.unverified || (log.cold || log.wentBack) && !w.trustColdKeeper || log.floor > d.rows.through && !w.noGapCheck {
 		return
 	}
 	d.rows.writes |= log.writes

@@ -40,18 +40,42 @@ func (s *state) newRef(c int) ref {
 
 func (r *record) uses(place, c int) bool { return r.has(place) && int(r.followers[place].cell) == c }
 
-// changeKeeper adds, replaces or dismisses the keeper. The old one stays in the record.
+// changeKeeper adds, replaces or dismisses the keeper. The old one stays in the record, unless it is a candidate.
 func (w *world) changeKeeper(s *state, c int) {
 	r := s.latest()
-	if !r.steady() || int(r.home.cell) == c || r.uses(keeper, c) || r.uses(oldKeeper, c) || r.has(keeper) && r.has(oldKeeper) || c == cells && !r.has(keeper) {
+	if !r.steady() || int(r.home.cell) == c || r.uses(keeper, c) || r.uses(oldKeeper, c) || r.counts() && r.has(oldKeeper) || c == cells && !r.has(keeper) {
 		return
 	}
 	w.decide(s, func(r *record) {
-		if r.has(keeper) {
+		if r.counts() && !w.dropCountedKeeper {
 			r.followers[oldKeeper] = r.followers[keeper]
 		}
-		r.followers[keeper] = s.newRef(c)
+		w.nameKeeper(s, r, c)
 	})
+}
+
+func (r *record) counts() bool { return r.has(keeper) && !r.candidate }
+
+// nameKeeper begins a log, which is a candidate if there is a standby to fail over to.
+func (w *world) nameKeeper(s *state, r *record, c int) {
+	r.followers[keeper], r.candidate = s.newRef(c), false
+	if w.candidates && r.has(keeper) {
+		r.candidate = r.has(standby) && !w.noCandidates
+		s.countedAtOnce = s.countedAtOnce || !r.has(standby)
+	}
+}
+
+// countOnKeeper ends a candidacy.
+func (w *world) countOnKeeper(s *state) {
+	r := s.latest()
+	if r.candidate && r.steady() && (s.isVerified(r.followers[keeper]) || w.countUnverified) {
+		w.decide(s, func(r *record) { r.candidate = false })
+	}
+}
+
+func (s *state) isVerified(log ref) bool {
+	st := s.held(log)
+	return st != nil && !st.unverified
 }
 
 // dropOldKeeper needs the home's word that it no longer counts that keeper, and that the standby has all that it counted.
@@ -123,8 +147,11 @@ func (w *world) promote(s *state, c int) {
 		return
 	}
 	w.decide(s, func(r *record) {
+		if r.candidate {
+			r.followers[keeper] = ref{}
+		}
 		*r = record{epoch: r.epoch + 1, home: r.followers[standby], tails: [2]ref(r.followers[keeper:])}
-		r.followers[keeper] = s.newRef(c)
+		w.nameKeeper(s, r, c)
 		s.ofEpoch, s.gap = 0, false
 	})
 }
@@ -164,7 +191,7 @@ func (w *world) move(s *state, c int) {
 	w.decide(s, func(r *record) {
 		s.release(r.followers[keeper:]...)
 		*r = record{epoch: r.epoch + 1, home: r.followers[standby], followers: [places]ref{standby: r.home}}
-		r.followers[keeper] = s.newRef(c)
+		w.nameKeeper(s, r, c)
 		s.gap = false
 	})
 }

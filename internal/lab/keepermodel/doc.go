@@ -3,8 +3,8 @@
 //
 // The first has one span of one range, a directory, and four cells, named A to D. Every write waits. No step has to happen, so
 // the search covers every cut, pause and crash, and any number of cells that never return. It has stale maps, a delayed
-// message, overflow, one restore, changes of keeper and standby, failovers, moves, adoptions and fallbacks. It has no
-// time, and knows exactly which cells have restarted.
+// message, overflow, one restore, changes of keeper and standby, failovers, moves, adoptions and fallbacks. With
+// candidates, a new log proves nothing until it has reached its home. It has no time, and knows exactly which cells have restarted.
 //
 // Its invariants are:
 //

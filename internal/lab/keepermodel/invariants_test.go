@@ -47,7 +47,8 @@ func (w *world) check(s *state) string {
 	}
 	probe := *w
 	probe.bounds.decisions, probe.bounds.writes = maxRecords-1, uint8(len(s.before))
-	if r.has(standby) && !s.gap {
+	unverified := func(place int) bool { return r.has(place) && !s.isVerified(r.followers[place]) }
+	if r.has(standby) && !s.gap && !(s.countedAtOnce && (unverified(keeper) || unverified(oldKeeper))) {
 		if wrong := probe.outlivesHome(*s); wrong != "" {
 			return wrong
 		}
@@ -69,7 +70,7 @@ func (s *state) mayOutlive(silent int) bool {
 			return false
 		}
 	}
-	return r.steady() && silent != home && r.has(keeper) && (!r.uses(keeper, silent) || r.has(standby) && !r.uses(standby, silent) && !r.uses(incoming, silent))
+	return r.steady() && silent != home && r.counts() && (!r.uses(keeper, silent) || r.has(standby) && !r.uses(standby, silent) && !r.uses(incoming, silent))
 }
 
 // acknowledges reports whether a new write is acknowledged with a cell silent, with no decision and no backfill.

@@ -15,13 +15,14 @@ type scenario struct {
 }
 
 func (sc scenario) String() string {
-	return fmt.Sprintf("%s, %+v, moves %v, adoptions %v", sc.from.name, sc.bounds, sc.moves, sc.adoptions)
+	return fmt.Sprintf("%s, %+v, moves %v, adoptions %v, candidates %v", sc.from.name, sc.bounds, sc.moves, sc.adoptions, sc.candidates)
 }
 
 func within(from start, bounds budget) scenario { return scenario{from, world{bounds: bounds}} }
 
-func (sc scenario) withMoves() scenario     { sc.moves = true; return sc }
-func (sc scenario) withAdoptions() scenario { sc.adoptions = true; return sc }
+func (sc scenario) withMoves() scenario      { sc.moves = true; return sc }
+func (sc scenario) withAdoptions() scenario  { sc.adoptions = true; return sc }
+func (sc scenario) withCandidates() scenario { sc.candidates = true; return sc }
 
 func expect(t *testing.T, found statesearch.Finding[string], want string) {
 	t.Helper()
@@ -42,6 +43,7 @@ func TestTheRulesHold(t *testing.T) {
 		within(steady, budget{decisions: 2, writes: 1, overflows: 1}).withMoves(),
 		within(steady, budget{decisions: 1, writes: 1, restores: 1}).withAdoptions(),
 		within(replacing, budget{decisions: 2, writes: 1}),
+		within(unkept, budget{decisions: 3, writes: 1}).withCandidates(),
 		within(failedOver, budget{decisions: 2, writes: 1, overflows: 1}),
 		within(adopted, budget{decisions: 2, writes: 3}).withAdoptions(),
 	)
@@ -65,6 +67,10 @@ func TestTheRulesHoldInLargerSearches(t *testing.T) {
 		within(steady, budget{decisions: 2, writes: 2, restores: 1}).withMoves().withAdoptions(),
 		within(unkept, budget{decisions: 3, writes: 2, overflows: 1}),
 		within(replacing, budget{decisions: 3, writes: 1}),
+		within(steady, budget{decisions: 4, writes: 1}).withCandidates(),
+		within(unkept, budget{decisions: 4, writes: 1, overflows: 1}).withCandidates(),
+		within(unkept, budget{decisions: 3, writes: 1, restores: 1}).withCandidates(),
+		within(failedOver, budget{decisions: 3, writes: 1}).withCandidates(),
 		within(failedOver, budget{decisions: 3, writes: 2, overflows: 1}),
 		within(failedOver, budget{decisions: 3, writes: 1, restores: 1}).withAdoptions(),
 		within(adopted, budget{decisions: 3, writes: 3, restores: 1}).withAdoptions(),
@@ -100,6 +106,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a cold home skips its old keeper", variant{skipOldKeeper: true}, restored(1), lacksWrite},
 		{"a cold keeper is proof", variant{trustColdKeeper: true}, restored(2), lacksWrite},
 		{"a cold standby is proof", variant{trustColdStandby: true}, restored(2), lacksWrite},
+		{"a new keeper counts at once", variant{noCandidates: true}, once(unkept, 1).withCandidates(), needsOperator},
+		{"a candidate counts before it is verified", variant{countUnverified: true}, once(unkept, 2).withCandidates(), needsOperator},
+		{"a candidate confirms", variant{candidateConfirms: true}, once(unkept, 1).withCandidates(), dropsWrite},
+		{"a keeper that has counted is dropped like a candidate", variant{dropCountedKeeper: true}, once(unkept, 3).withCandidates(), inOneCell},
 		{"a move goes by the keeper's word", variant{moveOnKeepersWord: true}, once(steady, 2).withMoves(), lacksWrite},
 		{"a cold home moves once its standby is compared", variant{moveWhileCold: true}, restored(2).withMoves(), freedEarly},
 		{"an adoption drops the logs", variant{adoptionDropsLogs: true}, restored(1).withAdoptions(), freedEarly},

@@ -49,6 +49,9 @@ func (w *world) steps() (steps []statesearch.Step[state]) {
 	add(w.callOff, "call off")
 	add(w.outwait, "leases run out")
 	add(w.freeTails, "free the last epoch's logs")
+	if w.candidates {
+		add(w.countOnKeeper, "count on the candidate")
+	}
 	if w.moves {
 		add(w.freeze, "freeze")
 	}

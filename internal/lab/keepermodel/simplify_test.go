@@ -2,17 +2,17 @@ package keepermodel
 
 // A view is all that a cell which is not the home takes from a record.
 type view struct {
-	epoch           uint8
-	home            ref
-	copy, log, tail uint8
-	fallback        uint8
-	fenced, frozen  bool
+	epoch                     uint8
+	home                      ref
+	copy, log, tail           uint8
+	fallback                  uint8
+	fenced, frozen, candidate bool
 }
 
 func (r *record) viewOf(c int) (v view) {
 	for place, f := range r.followers {
 		if r.uses(place, c) && isLog(place) {
-			v.log = f.id
+			v.log, v.candidate = f.id, place == keeper && r.candidate
 		} else if r.uses(place, c) {
 			v.copy, v.fenced, v.frozen = f.id, r.fenced, r.frozen
 		}

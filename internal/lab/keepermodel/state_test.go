@@ -36,19 +36,21 @@ type record struct {
 	retired   bool   // The tails are only kept for a salvage.
 	fallback  ref    // A standby that an adoption has set aside.
 	fellBack  bool   // The epoch began with the promotion of such a copy.
+	candidate bool   // The keeper confirms nothing, and no failover reads it.
 	fenced    bool
 	frozen    bool
 }
 
 // A store is a copy of the rows, or a keeper's log.
 type store struct {
-	id       uint8
-	writes   writeSet
-	floor    clock // A log has the entries after this.
-	through  clock
-	complete bool // A copy has been backfilled.
-	cold     bool // Its cell has restarted, perhaps on old disks, and it has not caught up with its home since.
-	wentBack bool // Its home has shown that it lost what it had confirmed.
+	id         uint8
+	writes     writeSet
+	floor      clock // A log has the entries after this.
+	through    clock
+	complete   bool // A copy has been backfilled.
+	cold       bool // Its cell has restarted, perhaps on old disks, and it has not caught up with its home since.
+	wentBack   bool // Its home has shown that it lost what it had confirmed.
+	unverified bool // A new log has yet to reach its home, so it cannot be told from one that has gone back.
 }
 
 // A follower is what a home knows of one.
@@ -101,12 +103,13 @@ type state struct {
 	polled  [2]clock // The ends of the logs before the leases ran out. Only a wrong variant uses them.
 
 	// Only the invariants read these.
-	acknowledged writeSet
-	ofEpoch      writeSet    // Those written in the latest epoch.
-	excused      writeSet    // An operator was told that they might be dropped.
-	before       [4]writeSet // What the home had when it took each write.
-	gap          bool        // An overflowing backlog has dropped an entry that neither a copy nor a keeper had.
-	erased       bool        // A log has been dropped, with an acknowledged write that neither the home nor the standby had.
+	acknowledged  writeSet
+	ofEpoch       writeSet    // Those written in the latest epoch.
+	excused       writeSet    // An operator was told that they might be dropped.
+	before        [4]writeSet // What the home had when it took each write.
+	gap           bool        // An overflowing backlog has dropped an entry that neither a copy nor a keeper had.
+	erased        bool        // A log has been dropped, with an acknowledged write that neither the home nor the standby had.
+	countedAtOnce bool        // A keeper was named with no standby, and so was never a candidate.
 }
 
 func (s *state) latest() *record     { return &s.records[s.used.decisions] }
@@ -157,11 +160,15 @@ type variant struct {
 	freeUnreadTails    bool
 	fallbackTakesTail  bool
 	fallbackIsWhole    bool
+	noCandidates       bool
+	candidateConfirms  bool
+	countUnverified    bool
+	dropCountedKeeper  bool
 }
 
 type world struct {
 	variant
 	bounds budget
 
-	moves, adoptions bool // Each makes the search several times as large.
+	moves, adoptions, candidates bool // Each makes the search several times as large.
 }
