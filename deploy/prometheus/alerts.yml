@@ -70,11 +70,11 @@ groups:
         annotations:
           summary: "{{ $labels.standby }} fell too far behind {{ $labels.home }}, and must be backfilled again."
       - alert: CellstoneKeeperFilling
-        expr: max by (cell) (cellstone_keeper_log_bytes) > 2 * 2^30
+        expr: max by (cell) (cellstone_keeper_log_fill_ratio) > 0.5
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A keeper's log in {{ $labels.cell }} has passed 2 GiB, because its span has no working standby. Once it is full, writes that wait stall. See: cellstone spans"
+          summary: "A keeper's log in {{ $labels.cell }} is over half full, because its span has no working standby. Once it is full, writes that wait stall. See: cellstone spans"
       - alert: CellstoneNoRoomForFailover
         expr: max by (lost) (cellstone_failover_room{room="no"})
         for: 10m

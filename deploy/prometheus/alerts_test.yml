@@ -76,8 +76,8 @@ tests:
       - {series: 'cellstone_stream_possible_loss_seconds{home="a",standby="b"}', values: 0+5x30}
       - {series: 'cellstone_stream_possible_loss_seconds{home="b",standby="a"}', values: 0x9 Inf Inf Inf Inf Inf Inf}
       - {series: 'cellstone_stream_broken{home="a",standby="b"}', values: 0x9 1x20}
-      - {series: 'cellstone_keeper_log_bytes{cell="a"}', values: 0x9 3000000000x20}
-      - {series: 'cellstone_keeper_log_bytes{cell="b"}', values: 2000000000x30}
+      - {series: 'cellstone_keeper_log_fill_ratio{cell="a"}', values: 0x9 0.6x20}
+      - {series: 'cellstone_keeper_log_fill_ratio{cell="b"}', values: 0.4x30}
       - {series: 'cellstone_failover_room{lost="a",room="no"}', values: 1x30}
       - {series: 'cellstone_failover_room{lost="b",room="unproven"}', values: 1x30}
       - {series: 'cellstone_problem{code="no_standby"}', values: 1x30}

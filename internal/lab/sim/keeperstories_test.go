@@ -221,6 +221,10 @@ func TestStoryAFullKeeperConfirmsNothingUntilTheStandbyHasCaughtUp(t *testing.T)
 		sc.fill(sc.span(), 100, 4<<10)
 		report := sc.logReport(keeper)
 		sc.must(report.Full && report.Bytes < 200<<10, "the keeper reports %+v", report)
+		sc.expect("the directory knew how full it was", func() bool {
+			overview, _ := ask[directory.Overview](sc.directory, directory.MethodOverview, struct{}{})
+			return overview.LogFill[keeper.Cell] >= 100
+		})
 		answers := answerTally{}
 		sc.offer(sc.waitingWrite(0, 1), answers)
 		sc.serve(sc.write())

@@ -65,6 +65,17 @@ func (k keeperRules) logBytes() map[fleet.SpanID]uint64 {
 	return bytes
 }
 
+// fillByCell returns Overview.LogFill.
+func (k keeperRules) fillByCell() map[string]int {
+	fills := map[string]int{}
+	for _, s := range k.Map.Spans {
+		if fill := k.report(s).Fill; fill > 0 {
+			fills[s.Keeper.Cell] = max(fills[s.Keeper.Cell], fill)
+		}
+	}
+	return fills
+}
+
 // closure says why a log keeps a span's home closed, as the end of a sentence, or "".
 func (k keeperRules) closure(s fleet.Span) string {
 	if log, waits := k.unreadLog(s); waits {

@@ -294,17 +294,23 @@ func (k *keeper) verify(next *logHead) (found bool) {
 
 // isFull spares a log with less than an even share of the node's room, so that one span's trouble stops no other's keeper.
 func (k *keeper) isFull(t *actor.Task) bool {
-	room, posts := uint64(k.set.config.LogSize), k.set.keepers.posts
-	if k.record.Value.size()*uint64(len(posts)) >= room && k.set.keepers.size() >= room {
-		return true
-	}
-	return t.Now() < k.post.noSpaceTo
+	room := uint64(k.set.config.LogSize)
+	return k.sizeIfAllAlike() >= room && k.set.keepers.size() >= room || t.Now() < k.post.noSpaceTo
+}
+
+func (k *keeper) sizeIfAllAlike() uint64 {
+	return k.record.Value.size() * uint64(len(k.set.keepers.posts))
+}
+
+// fill returns how close the log is to being full, in percent.
+func (k *keeper) fill() int {
+	return int(100 * min(k.sizeIfAllAlike(), k.set.keepers.size()) / uint64(k.set.config.LogSize))
 }
 
 // report describes what is stored of some bounds.
 func (k *keeper) report(t *actor.Task, bounds keyspace.Bounds) fleet.LogReport {
 	parts := k.record.Value.within(bounds)
-	report := fleet.LogReport{Log: k.log, Through: throughOf(parts), Bytes: k.record.Value.size(), Full: k.isFull(t)}
+	report := fleet.LogReport{Log: k.log, Through: throughOf(parts), Bytes: k.record.Value.size(), Fill: k.fill(), Full: k.isFull(t)}
 	report.Verification = fleet.Verification{Verified: true, SealedIn: parts[0].SealedIn}
 	for _, p := range parts {
 		report.Start, report.Ahead = max(report.Start, p.Start()), report.Ahead || p.Ahead

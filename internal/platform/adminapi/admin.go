@@ -82,6 +82,7 @@ type CellStatus struct {
 	Standbys int    `json:"standbys,omitempty"`
 
 	LargestLog uint64 `json:"largest_log_bytes,omitempty"` // Among the spans whose keeper it is.
+	LogFill    int    `json:"log_fill_percent,omitempty"`  // Of its room, in the fullest of their logs.
 
 	// Unleased says that the cell answers, but that neither the directory nor one of its standbys does, so nobody
 	// seems able to renew its leases.

@@ -135,7 +135,7 @@ func (c *fleetView) summarize(member fleet.Cell) adminapi.CellStatus {
 	if answer := c.cells[member.Name]; !answer.silent {
 		summary = answer.Cells[0]
 	}
-	summary.Duty = string(member.Duty)
+	summary.Duty, summary.LogFill = string(member.Duty), c.LogFill[member.Name]
 	summary.Unleased = slices.Contains(c.unleasedHomes(), member.Name)
 	for _, s := range fleet.OfUsers(c.Map.Spans) {
 		if s.Home.Cell == member.Name {

@@ -17,6 +17,7 @@ var (
 	nodes    = gauge("cell_nodes", "Nodes, by the cell's judgment of them.", "cell", "state")
 	busy     = gauge("cell_busy_ratio", "How busy the cell's busiest node is.", "cell")
 	logBytes = gauge("keeper_log_bytes", "The largest log that the cell has as a keeper.", "cell")
+	logFill  = gauge("keeper_log_fill_ratio", "How much of its room the fullest such log has used. At 1 it confirms no more writes.", "cell")
 	problems = gauge("problem", "1 for each kind of problem that the status lists.", "cell", "code")
 	room     = gauge("failover_room", "1, with whether the load of a lost cell or region would fit elsewhere: yes, unproven or no.", "lost", "room")
 
@@ -60,6 +61,7 @@ func (s scrape) cell(c adminapi.CellStatus) {
 	if c.Duty != "" { // A cell that stands alone has no spans.
 		s.add(homes, float64(c.Homes), c.Name)
 		s.add(logBytes, float64(c.LargestLog), c.Name)
+		s.add(logFill, float64(c.LogFill)/100, c.Name)
 		s.add(unleased, oneIf(c.Unleased), c.Name)
 	}
 	if c.Load != nil {

@@ -24,7 +24,7 @@ type troubledFleet struct{}
 func (troubledFleet) Status(context.Context) (adminapi.Status, error) {
 	return adminapi.Status{
 		Directory: &adminapi.DirectoryStatus{Quorum: true},
-		Cells:     []adminapi.CellStatus{{Name: "a", CanLose: 1, Duty: "active", LargestLog: 7, Load: new(adminapi.Load)}, {Name: "b", Silent: true, CanLose: -1}},
+		Cells:     []adminapi.CellStatus{{Name: "a", CanLose: 1, Duty: "active", LargestLog: 7, LogFill: 25, Load: new(adminapi.Load)}, {Name: "b", Silent: true, CanLose: -1}},
 		Nodes:     []adminapi.NodeStatus{{Cell: "a", State: adminapi.Live}, {Cell: "a", State: adminapi.Live}, {Cell: "\xff", State: adminapi.Dead}},
 		Problems:  []adminapi.Problem{{Cell: "a", Code: "node_away"}, {Cell: "a", Code: "node_away"}},
 		Streams:   []adminapi.StreamStatus{{Home: "a", Standby: "b", Lag: new(adminapi.Millis(250))}, {Home: "b", Standby: "a", State: adminapi.StreamUnknown}},
@@ -71,7 +71,8 @@ func TestScrapes(t *testing.T) {
 		},
 		FleetPath: {
 			`stream_lag_seconds{home="a",standby="b"} 0.25`, `stream_lag_seconds{home="b",standby="a"} +Inf`,
-			`keeper_log_bytes{cell="a"} 7`, `cell_can_lose{cell="a"} 1`, `cell_up{cell="b"} 0`, `cell_nodes{cell="a",state="live"} 2`, `cell_nodes{cell="a",state="dead"} 0`,
+			`keeper_log_bytes{cell="a"} 7`, `keeper_log_fill_ratio{cell="a"} 0.25`,
+			`cell_can_lose{cell="a"} 1`, `cell_up{cell="b"} 0`, `cell_nodes{cell="a",state="live"} 2`, `cell_nodes{cell="a",state="dead"} 0`,
 			`problem{cell="a",code="node_away"} 1`, `jobs{pool="batch",state="running"} 2`, `tasks{pool="batch",state="queued"} 6`,
 			`scrape_complete{part="jobs"} 0`, `loan_asked_nodes{loan="sale"} 9`, `loan_lent_nodes{loan="sale"} 6`,
 		},
