@@ -119,3 +119,75 @@ func TestStoryAForgottenCellKeepsWhatAnAdoptedHomeHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestStoryAFailoverKeepsANextStandbyThatHadMoreThanThePromotedOne(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"at once": 0, "once its backfill is given up": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				next, _ := l.overtakeStandby(home, standby)
+				home.each((*machine).cutPower)
+				l.directory.calm()
+				l.wait(5 * time.Second)
+				l.vouchFor(home)
+				l.wait(outage)
+				l.failOverAtAnyLoss(home)
+				l.placeAndWait("early") // The home no longer has the copy's version of it.
+				l.wait(10 * time.Second)
+				l.mustListLostAndSpent(next)
+				list := l.salvageOf(next)
+				l.must(len(list.written)+len(list.deleted)+len(list.maybeDeleted) == 2, "the salvage lists what was kept: %+v", list)
+			})
+		})
+	}
+}
+
+func TestStoryAFailoverFreesANextStandbyThatHadLess(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		next := l.cellBesides(home, standby)
+		l.routes.between(home, next).delay = 1500 * ms
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming != nil }), "the span has no next standby")
+		dropped := l.watched().Bounds(l.watched().Incoming.Copy)
+		l.must(l.until(fleetPatience, func() bool { return l.hasRow(l.watched().Incoming.Copy, "early") }), "it has no row")
+		l.routes.cut(l.routes.bothWays(home, next))
+		l.placeAndWait("late")
+		home.each((*machine).cutPower)
+		l.failOverAtAnyLoss(home)
+		l.must(l.until(fleetPatience, func() bool { return next.latest.Abandons(dropped) }), "the copy is still kept: %+v", l.watched())
+	})
+}
+
+// The standby goes on to follow the restored disks, so its cut-off is later than the writes that only the next standby has.
+func TestStoryANextStandbyThatARestoredHomeDroppedUncomparedOutlastsThatHome(t *testing.T) {
+	for name, leave := range map[string]func(l *orderLog, home, standby *site){
+		"a failover": func(l *orderLog, home, _ *site) { l.failOverAtAnyLoss(home) },
+		"a move": func(l *orderLog, home, standby *site) {
+			l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+			l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				next, goBack := l.overtakeStandby(home, standby)
+				next.each((*machine).cutPower)
+				home.each((*machine).cutPower)
+				l.routes.drop(l.routes.all) // No late mark reaches the directory.
+				goBack()
+				l.routes.heal()
+				l.directory.calm()
+				l.wait(5 * time.Second)
+				l.vouchFor(next)
+				l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming == nil }), "the next standby was not given up")
+				l.wait(5 * time.Second)
+				l.placeAndWait("later")
+				leave(l, home, standby)
+				l.must(l.until(fleetPatience, func() bool { return l.watched().Home.Cell == standby.name }), "the span has not left")
+				next.calm()
+				l.wait(20 * time.Second)
+				l.mustListLostAndSpent(next)
+			})
+		})
+	}
+}

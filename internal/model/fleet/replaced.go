@@ -48,6 +48,28 @@ func (s Span) FailoverSince(standby RetiredCopy) (home RetiredCopy, found bool) 
 	return s.RetiredCopies[i], true
 }
 
+// FirstCutSince returns the cut of the first loss since an epoch began, if that was a failover to a standby with no gap, and
+// its old home is still kept.
+func (s Span) FirstCutSince(epoch Epoch) (_ Cut, known bool) {
+	r, found := s.FailoverSince(RetiredCopy{Epoch: epoch})
+	if !found || r.PriorLoss > epoch || !r.CutKnown || !r.leftPrefix() {
+		return Cut{}, false
+	}
+	return Cut{At: r.Cut, BoundaryEntries: r.BoundaryEntries}, true
+}
+
+// maxUncompared bounds a span's record. It is as many followers as a range remembers.
+const maxUncompared = 8
+
+// NoteUncompared takes in a home's SpanReport.Uncompared, apart from the copies that the span still has.
+func (s *Span) NoteUncompared(reported []keyspace.TableID) {
+	for _, id := range reported {
+		if !slices.Contains(s.Uncompared, id) && !slices.ContainsFunc(s.Copies(), func(c Copy) bool { return c.Table == id }) {
+			s.Uncompared = append(slices.Clone(s.Uncompared[max(0, len(s.Uncompared)+1-maxUncompared):]), id)
+		}
+	}
+}
+
 // Predecessor returns the index among the retired copies of the copy whose failover promoted the present home, or -1 if that is
 // no longer kept or its cut is not known yet.
 func (s Span) Predecessor() int {

@@ -122,9 +122,14 @@ type Span struct {
 	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
 	WentBackIn Epoch `json:"went_back_in,omitempty"`
 
-	// Unproven is only for a cell's own record of a copy that has lost its place. Such a copy may have writes that its
-	// span's home lacks. See Unplaced and Strands.
+	// Uncompared lists the latest followers that were dropped while their home may have been on old disks. A later home's
+	// cut-off says nothing about their writes.
+	Uncompared []keyspace.TableID `json:"uncompared,omitempty"`
+
+	// These two are only for a cell's own record of a copy that has lost its place. An Unproven copy may have writes that its
+	// span's home lacks. With Overtook, it lacks only those that a failover dropped. See Unplaced and Strands.
 	Unproven bool `json:"unproven,omitempty"`
+	Overtook bool `json:"overtook,omitempty"`
 
 	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
 	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
@@ -230,6 +235,10 @@ type RetiredCopy struct {
 	// the home's versions beyond At were written after it went back.
 	Ahead bool `json:"ahead,omitempty"`
 
+	// Overtook says that an Ahead copy was an incoming one, and may have had more than the standby that a failover promoted.
+	// Unless it is Doubted, the home lacks only its writes within the BoundaryEntries.
+	Overtook bool `json:"overtook,omitempty"`
+
 	// Unchecked is set if the copy is a standby that was replaced, and nobody knows yet whether it
 	// is really Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
 	Unchecked StreamID `json:"unchecked,omitempty"`
@@ -311,6 +320,11 @@ type Cut struct {
 // Drops reports whether a write lies beyond the cut.
 func (c Cut) Drops(p keyspace.Position, version kv.Version) bool {
 	return version > c.At || slices.ContainsFunc(c.BoundaryEntries, func(s BoundaryEntry) bool { return s.First <= p && p <= s.Last && version >= s.From })
+}
+
+// KeepsAllUpTo reports whether no write of some version or an earlier one lies beyond the cut.
+func (c Cut) KeepsAllUpTo(version kv.Version) bool {
+	return version <= c.At && !slices.ContainsFunc(c.BoundaryEntries, func(s BoundaryEntry) bool { return version >= s.From })
 }
 
 // AwaitsWitness reports whether the home has been adopted, and must stay closed until two cells have stored that.

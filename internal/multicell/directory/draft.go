@@ -75,6 +75,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 	}
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
 	s.HomeHad = d.homeHad(s, old)
+	s.NoteUncompared(d.cells[old.Home.Cell].spans[s.ID].Uncompared)
 	s.Revision = d.nextRevision(s)
 	d.Map.Spans[i] = s
 	d.touched[s.ID] = true

@@ -169,7 +169,7 @@ func withDoubtedCuts(s fleet.Span) fleet.Span {
 	s.WentBackIn = s.Epoch
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
-		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown || r.Stray && r.Uncertain
+		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown || r.Stray && r.Uncertain || r.Overtook
 		s.RetiredCopies[i].Certain = r.Unchecked != 0 && !r.Provisional
 	}
 	return s

@@ -112,7 +112,7 @@ func (d *draft) finishRescue(s fleet.Span) {
 		if s.Standby != nil { // Nothing has checked a retired copy, which may have gone back to the middle of its backfill.
 			left = leftHome{Copy: s.Home, Run: d.cells[home.Cell].runs[s.ID]}
 		}
-		s.RetiredCopies = append(slices.Clone(s.RetiredCopies), s.Uncompared(s.Home, s.Epoch))
+		s.RetiredCopies = append(slices.Clone(s.RetiredCopies), s.NeverCompared(s.Home, s.Epoch))
 		s = d.beginEpoch(s, byRescue, home)
 		d.amend(s, func(n *note) { n.Rescue, n.Left = ordered, left })
 		s.RetiredCopies = slices.DeleteFunc(withoutFallback(s).RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == home })

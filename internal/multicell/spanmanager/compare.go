@@ -60,6 +60,9 @@ func withoutKept(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite) (_ []f
 	if w.Ahead {
 		recorded.At = kv.MaxTimestamp
 	}
+	if w.Overtook && !w.Doubted { // A failover's cut-off, unlike the home's gaps, outlives a move.
+		return slices.DeleteFunc(rows, func(row fleet.DroppedWrite) bool { return !recorded.Drops(keyspace.PositionOf(row.Key), row.Version) }), true
+	}
 	var asked []eval.ListedKey
 	type write struct { // A key can have several.
 		key     string
@@ -104,7 +107,7 @@ func salvageDeletes(t *actor.Task, w retiredPart, cursor fleet.SalvageCursor) (f
 		return page, w.errNoHome()
 	}
 	absent, ok := askRanges(t, w.Copy, listed.Keys, func(keys []eval.ListedKey) eval.Control {
-		return eval.Control{FindKeys: &eval.FindKeys{Keys: keys, AnyVersion: !w.Ahead || w.Stray}}
+		return eval.Control{FindKeys: &eval.FindKeys{Keys: keys, AnyVersion: !w.Ahead || w.Stray && !w.Overtook, Backfill: w.Overtook}}
 	})
 	if !ok {
 		return page, w.errNotRetired()

@@ -16,7 +16,8 @@ type verdict int
 
 const (
 	spare       verdict = iota // Its home has all that it has, or an operator has given up the rest.
-	mayHaveMore                // It is kept for a salvage.
+	overtook                   // It may have writes that a failover dropped, and is kept for a salvage.
+	mayHaveMore                // It may have writes of any age that its home lacks, and is kept too.
 	undecided
 )
 
@@ -28,7 +29,7 @@ func (e *Manager) judge(t *actor.Task, old fleet.Span) (whole verdict) {
 }
 
 // judgePart goes by the home's record of the followers that it has dropped. If that should have the copy, and does not, the
-// home has gone back to before it had it. For any other copy, only the map can tell whether the span has gone back.
+// home has gone back to before it had it. For any other copy, only the map can tell what the span may have lost since.
 func (e *Manager) judgePart(t *actor.Task, old fleet.Span, p unplacedPart) verdict {
 	placed := slices.ContainsFunc(e.config.Cell.CellMap().Ranges, func(r cell.Placement) bool { return r.Bounds.Overlaps(p.bounds) })
 	reached, known := kv.Timestamp(kv.MaxTimestamp), false
@@ -44,13 +45,28 @@ func (e *Manager) judgePart(t *actor.Task, old fleet.Span, p unplacedPart) verdi
 		has = min(has, a.Has)
 		return a.Open && a.Role.Epoch == s.Epoch
 	})
-	switch recorded := old.Unproven && (has != 0 || s.Epoch == old.Epoch); {
-	case !answered:
+	found := judgeReach(s, old, reached, has)
+	switch {
+	case !answered, placed && !known && found != spare:
 		return undecided
-	case !placed, recorded && reached <= has, !recorded && s.WentBackIn <= old.Epoch:
+	case !placed:
 		return spare
-	case !known:
-		return undecided
+	}
+	return found
+}
+
+// judgeReach compares how far an unplaced copy has come with the home's eval.Account.Has, and with the span's record.
+func judgeReach(s, old fleet.Span, reached, has kv.Timestamp) verdict {
+	cut, failedOver := s.FirstCutSince(old.Epoch)
+	switch recorded := old.Unproven && !failedOver && (has != 0 || s.Epoch == old.Epoch); {
+	case recorded && reached <= has:
+		return spare
+	case recorded, s.WentBackIn > old.Epoch, slices.Contains(s.Uncompared, old.Home.Table):
+		return mayHaveMore
+	case !old.Unproven, s.LossEpoch <= old.Epoch, failedOver && cut.KeepsAllUpTo(reached):
+		return spare
+	case failedOver:
+		return overtook
 	}
 	return mayHaveMore
 }

@@ -91,9 +91,9 @@ func (e *Manager) keepReviewingUnplaced(t *actor.Task) {
 		t.Until(fleet.RenewEvery, retiring.Ended)
 		var settled, strays []fleet.Span
 		actor.Each(t, unplaced, func(t *actor.Task, old fleet.Span) {
-			switch e.judge(t, old) {
-			case mayHaveMore:
-				old.Unproven = true
+			switch found := e.judge(t, old); found {
+			case overtook, mayHaveMore:
+				old.Unproven, old.Overtook = true, found == overtook
 				settled, strays = append(settled, old), append(strays, old)
 			case spare:
 				settled = append(settled, old)

@@ -44,6 +44,10 @@ func (c Cursor) Within(bounds keyspace.Bounds) Cursor {
 	return c
 }
 
+func (c Cursor) mayHaveReached(p keyspace.Position) bool {
+	return c.Done || p < c.From || c.Place != "" && p <= c.Last
+}
+
 func appendCursor(b []byte, c Cursor) []byte {
 	if b = codec.AppendUint(b, codec.Flag(c.Done, 1)); c.Done {
 		return b

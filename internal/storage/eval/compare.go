@@ -38,6 +38,9 @@ type FindKeys struct {
 
 	// AnyVersion asks for all the keys that the range has no row for, including those that it may never have had.
 	AnyVersion bool `json:",omitempty"`
+
+	// Backfill says that the range began empty. It knows nothing of the keys that its backfill never reached.
+	Backfill bool `json:",omitempty"`
 }
 
 // A ListedKey is a row without its value.
@@ -128,6 +131,9 @@ func (e salvager) findKeys(f FindKeys) (KeyList, error) {
 		// A range that has gone back takes no more shipments, so it has had every version up to its own Through. If it was
 		// once the home, it may have written and deleted later ones.
 		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > max(span.Through, span.LastWrite) && !f.AnyVersion && !k.Carried {
+			continue
+		}
+		if f.Backfill && !span.Backfill.mayHaveReached(k.Position) {
 			continue
 		}
 		k.Doubtful = k.Doubtful || k.Version > span.Through

@@ -92,6 +92,20 @@ func (e *Evaluator) noteDropped(next [2]keyspace.TableID) {
 	}
 }
 
+// uncompared returns the former followers that were Unchecked, and the incoming copy if it would be.
+func (e *Evaluator) uncompared() (copies []keyspace.TableID) {
+	span := &e.batch.Meta.Span
+	for _, f := range slices.Backward(span.Former.list()) {
+		if f.Unchecked {
+			copies = append(copies, f.Copy)
+		}
+	}
+	if incoming := span.Backlog.Followers[1]; incoming.Copy != 0 && !e.hasAllOf(incoming) {
+		copies = append(copies, incoming.Copy)
+	}
+	return copies
+}
+
 // returningFollowers returns those of a new role's followers that the range may have dropped, each in its place. They
 // lack entries that are gone, so they are Lost. A later epoch than the last role's has none, because it begins with a
 // standby that is equal to its home. The exception is an epoch that a restored directory had overruled, and that another
