@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -155,5 +156,45 @@ func TestStoryJobsThatMoveToTheirStandbyLeaveNothingToSalvage(t *testing.T) {
 		sc.expect("their old home was freed", func() bool { return !slices.Contains(sc.jobShard(service).Copies(), old) })
 		sc.must(sc.jobShard(service).Standby != nil, "the old home was freed while the jobs had no standby")
 		sc.mustHaveJob(service)
+	})
+}
+
+// The cell's span manager runs on, and the range takes the freeze again before the jobs move.
+func TestStoryAJobIsListedIfOneRangeOfItsStandbyIsTrustedJustAsItMovesThere(t *testing.T) {
+	settings := fleetWithJobs()
+	settings.cell.nodes = 6
+	tellOfFleetJobsWith(t, settings, func(sc *scene, kept *jobcheck.Order) {
+		kept.Spec.Count = 0
+		span := sc.jobShard(kept)
+		trust := sc.standby.prepareTrust(sc.standby.setApart(*span.Standby, engine.ShardOf(kept.Spec.Name).Position()))
+		sc.acceptJob(kept)
+		restoreHome := sc.home.prepareRestore()
+		sc.acceptJob(sc.jobBeside(kept, "gone"))
+		sc.holdReportsOf(sc.home)
+		restoreHome()
+		sc.expect("the jobs were frozen", func() bool { return sc.jobShard(kept).HomeBehind })
+		sc.wait(500 * ms)
+
+		// The directory goes on hearing what the standby's later disks had said.
+		stale, err := ask[fleet.Report](sc.standby, fleet.MethodPoll, nil)
+		sc.must(err == nil, "the standby does not report: %v", err)
+		polls := func(p *rangeCall) bool { return p.to == sc.standby && p.site == sc.directory }
+		sc.routes.detained = func(p *rangeCall) bool { return polls(p) || p.to == sc.directory && p.site != sc.directory }
+		trust()
+		sc.wait(4200 * ms)
+		sc.routes.detained = func(p *rangeCall) bool {
+			isOfStandby := bytes.Contains(p.cmd.Ops[0].Value, []byte(`"body":{"cell":"`+sc.standby.name))
+			return polls(p) || p.to == sc.directory && p.site != sc.directory && isOfStandby
+		}
+		_, err = ask[fleet.Renewal](sc.directory, fleet.MethodReport, stale)
+		sc.must(err == nil, "the directory does not take the report: %v", err)
+		sc.expect("the freeze had ended", func() bool { return !sc.jobShard(kept).HomeBehind })
+		sc.must(sc.jobShard(kept).Home.Cell == sc.standby.name, "the scene is not set: the jobs have not moved")
+		sc.routes.detained = nil
+		sc.wait(10 * time.Second)
+		sc.settle()
+		sc.wait(5 * time.Second)
+		_, listed := sc.salvagedJobs()[kept.Spec.Name]
+		sc.must(listed, "no salvage lists the job that only the old home had")
 	})
 }

@@ -76,3 +76,27 @@ func TestStoryAHomeReopensAfterAPowerCutAsItsStandbyIsRemoved(t *testing.T) {
 		l.must(l.watched().Standby == nil && l.watched().LossEpoch == 0, "the span is now %+v", l.watched())
 	})
 }
+
+// The snapshot has the last record with the standby, so no later record can tell it from the disks after a power cut.
+func TestStoryNoWriteWaitsForAStandbyThatIsBeingRemoved(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		l.holdReportsOf(standby)
+		l.routes.cut(l.routes.bothWays(standby, l.directory))
+		l.operator.command(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, NoStandby: new(true)})
+		l.wait(2 * time.Second)
+		goBack := home.prepareRestore()
+		l.place(watchedOrder+"late", true)
+		l.wait(time.Second)
+		l.must(l.watched().Standby != nil, "the scene is not set: the standby is gone")
+		l.routes.detained = func(p *rangeCall) bool { return p.site == home && p.callsMethod(fleet.MethodStoreMarks) }
+		l.routes.heal()
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Standby == nil }), "the standby was not removed")
+		l.directory.each((*machine).cutPower)
+		goBack()
+		l.wait(15 * time.Second)
+		l.must(len(l.placed) == 1 || !l.answersWithin(5*time.Second, l.watched().Home, kv.Op{Kind: kv.Get, Key: []byte(watchedOrder)}),
+			"the home serves without a write that had waited")
+	})
+}

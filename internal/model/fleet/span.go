@@ -119,6 +119,10 @@ type Span struct {
 	// of its epoch. A range with an older role has gone back, and can no longer ask that standby what it lacks, so it stays closed.
 	HomeHad Revision `json:"home_had,omitempty"`
 
+	// StandbyLeaving says that the table's policy has no more place for the Standby, so no write may count on it. Disks with
+	// the last record that names that standby then have every write that has waited for it.
+	StandbyLeaving bool `json:"standby_leaving,omitempty"`
+
 	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
 	WentBackIn Epoch `json:"went_back_in,omitempty"`
 

@@ -74,7 +74,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 		s.AwaitsStandby = d.tableOf(s).LagLimit > 0 // Only waiveLagLimits lifts it, until the next standby or epoch.
 	}
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
-	s.HomeHad = d.homeHad(s, old)
+	s.HomeHad, s.StandbyLeaving = d.homeHad(s, old), d.unwanted(s)
 	s.NoteUncompared(d.cells[old.Home.Cell].spans[s.ID].Uncompared)
 	s.Revision = d.nextRevision(s)
 	d.Map.Spans[i] = s

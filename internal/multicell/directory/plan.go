@@ -27,6 +27,7 @@ func (d *draft) plan() {
 	d.finishDrops()
 	d.openSharedTables()
 	d.each(d.restoreLagLimit)
+	d.each(d.reviewStandby)
 	d.eachIdle(d.freeLeftHome)
 	d.eachIdle(d.removeUnwantedStandby)
 	d.eachIdle(d.sendBack)

@@ -21,7 +21,7 @@ type rescue struct {
 // A leftHome is the copy that jobs have left for their standby.
 type leftHome struct {
 	Copy fleet.Copy `json:"copy"`
-	Run  uint64     `json:"run"` // The fleet.Report.Run in which the standby showed that it had every accepted job.
+	Run  uint64     `json:"run"` // The standby's fleet.SpanReport.WarmRun from before the freeze, and so from before its audit.
 }
 
 // needsRescue reports whether a span of jobs must move to its standby, because its home has lost changes. A job is
@@ -86,14 +86,19 @@ func (d *draft) errAwaitsHolder(holder, home string) error {
 func (d *draft) rescuer(s fleet.Span) (_ fleet.Copy, ready bool) {
 	stopped := d.account(s, s.Home.Cell).Enacted
 	if s.Standby != nil {
-		return s.Standby.Copy, stopped && d.standbyIsIntact(s) && d.followersVerified(s)
+		audited := d.standing(s, *s.Standby).Audited == s.Revision
+		return s.Standby.Copy, stopped && audited && d.standbyIsIntact(s) && d.followersVerified(s)
 	}
 	later, found := d.laterCopy(s)
 	return later, stopped && found && d.account(s, later.Cell).Enacted
 }
 
 func (d *draft) beginRescue(s fleet.Span) {
-	d.amend(s, func(n *note) { n.To = "" })
+	var left leftHome
+	if s.Standby != nil { // Nothing checks a retired copy, which may have gone back to the middle of its backfill.
+		left = leftHome{Copy: s.Home, Run: d.cells[s.Standby.Cell].spans[s.ID].WarmRun}
+	}
+	d.amend(s, func(n *note) { n.To, n.Left = "", left })
 	s.Phase = fleet.Frozen
 	s.HomeBehind = true
 	s.Incoming = nil
@@ -108,10 +113,7 @@ func (d *draft) finishRescue(s fleet.Span) {
 		d.amend(s, func(n *note) { n.HomeChange = d.lastChange(s, s.Home) })
 		d.resume(s, "move called off, because its standby has gone further back")
 	case ready:
-		ordered, left := d.Notes[s.ID].Rescue, leftHome{}
-		if s.Standby != nil { // Nothing has checked a retired copy, which may have gone back to the middle of its backfill.
-			left = leftHome{Copy: s.Home, Run: d.cells[home.Cell].runs[s.ID]}
-		}
+		ordered, left := d.Notes[s.ID].Rescue, d.Notes[s.ID].Left
 		s.RetiredCopies = append(slices.Clone(s.RetiredCopies), s.NeverCompared(s.Home, s.Epoch))
 		s = d.beginEpoch(s, byRescue, home)
 		d.amend(s, func(n *note) { n.Rescue, n.Left = ordered, left })
@@ -123,8 +125,8 @@ func (d *draft) finishRescue(s fleet.Span) {
 	}
 }
 
-// freeLeftHome frees a leftHome once the jobs have two copies again, if their new home is open and has run without a break
-// since its report. Otherwise that copy stays for a salvage. The span must be idle.
+// freeLeftHome frees a leftHome once the jobs have two copies again, if their new home is open and none of its ranges has
+// been cold since before the freeze. Otherwise that copy stays for a salvage. The span must be idle.
 // See journal/6203-jobs-keep-their-old-home-until-they-have-two-copies.md.
 func (d *draft) freeLeftHome(s fleet.Span) {
 	left := d.Notes[s.ID].Left
@@ -133,7 +135,7 @@ func (d *draft) freeLeftHome(s fleet.Span) {
 	}
 	d.amend(s, func(n *note) { n.Left = leftHome{} })
 	i := slices.IndexFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Copy == left.Copy })
-	if i >= 0 && d.cells[s.Home.Cell].runs[s.ID] == left.Run {
+	if i >= 0 && d.account(s, s.Home.Cell).WarmRun == left.Run {
 		s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
 		d.put(s, "freed its old home in "+left.Copy.Cell)
 	}

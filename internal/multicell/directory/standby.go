@@ -99,9 +99,16 @@ func (d *draft) unwanted(s fleet.Span) bool {
 	return table.NoStandby || !allowsRegion(table, present.Region) && d.destination(s) == "" && len(d.protectors(s)) == 0
 }
 
+// reviewStandby revises a span whose standby has become unwanted, or wanted again, since its last record.
+func (d *draft) reviewStandby(s fleet.Span) {
+	if s.StandbyLeaving != d.unwanted(s) && s.State() == fleet.Steady {
+		d.put(s, "noted whether its standby is leaving")
+	}
+}
+
 // removeUnwantedStandby waits until the stream is whole, because the standby of a broken one may have writes that its home lacks.
 func (d *draft) removeUnwantedStandby(s fleet.Span) {
-	if d.unwanted(s) && d.standing(s, *s.Standby).ready() && !awaitsSuccessor(s) {
+	if s.StandbyLeaving && d.standing(s, *s.Standby).ready() && !awaitsSuccessor(s) {
 		d.dropStandby(s)
 	}
 }

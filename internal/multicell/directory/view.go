@@ -71,8 +71,6 @@ type sighting struct {
 	// The last revision of each span that the cell has said was enacted. A new span manager
 	// says so of none at first, though the copies are all there.
 	enacted map[fleet.SpanID]fleet.Revision
-
-	runs map[fleet.SpanID]uint64 // The fleet.Report.Run that each of spans came with.
 }
 
 func sight(r fleet.Report, at time.Duration) sighting {
@@ -130,14 +128,13 @@ func (v *view) observe(r fleet.Report) {
 			next.lastStreams = last.lastStreams
 		}
 	}
-	next.enacted, next.runs = map[fleet.SpanID]fleet.Revision{}, map[fleet.SpanID]uint64{}
+	next.enacted = map[fleet.SpanID]fleet.Revision{}
 	for _, span := range r.Spans {
-		next.runs[span.Span] = r.Run
 		if next.enacted[span.Span] = v.cells[r.Cell].enacted[span.Span]; span.Enacted {
 			next.enacted[span.Span] = max(next.enacted[span.Span], span.Revision)
 		}
 		if last := v.cells[r.Cell].spans[span.Span]; last.Revision > span.Revision || last.Revision == span.Revision && last.Drained {
-			next.spans[span.Span], next.runs[span.Span] = last, v.cells[r.Cell].runs[span.Span]
+			next.spans[span.Span] = last
 		}
 		for _, log := range span.Logs {
 			if log.Verified && !log.Full {

@@ -64,6 +64,8 @@ type Manager struct {
 	history mapsync.History
 	spans   []fleet.Span // Those with a copy here.
 
+	coldJobs map[fleet.SpanID]uint64 // How often each span of jobs has been found with a cold range. See fleet.SpanReport.WarmRun.
+
 	warmth warmth
 	marks  marks
 
@@ -90,7 +92,7 @@ func Open(t *actor.Task, config Config) (*Manager, error) {
 	e := &Manager{
 		config: config, record: record, started: t.Now(),
 		leases: newLeases(), renewed: map[string]time.Duration{}, grantors: map[string]*actor.Task{},
-		duties: map[fleet.SpanID]*duty{}, streams: map[fleet.StreamID]streamNews{},
+		duties: map[fleet.SpanID]*duty{}, streams: map[fleet.StreamID]streamNews{}, coldJobs: map[fleet.SpanID]uint64{},
 	}
 	if err := e.checkWarmth(t, eval.Warmth{}); err != nil {
 		return nil, err

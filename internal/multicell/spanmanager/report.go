@@ -58,6 +58,9 @@ func (e *Manager) report(t *actor.Task, renewRequest fleet.RenewRequest) fleet.R
 		if d := e.duties[s.ID]; d.isFor(s) {
 			progress = d.report
 		}
+		if s.System() {
+			progress.WarmRun = e.run + e.coldJobs[s.ID]
+		}
 		e.reportFreed(s, &progress)
 		report.Spans = append(report.Spans, progress)
 	}

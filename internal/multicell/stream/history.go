@@ -278,13 +278,13 @@ func (r *receiver) keepAuditing(t *actor.Task, m *member) {
 	}
 }
 
-// auditFenced audits the copies that a failover is about to promote. It waits only briefly for ranges that do not answer.
+// auditFenced audits the copies that a failover or a rescue is about to promote. It waits only briefly for ranges that do not answer.
 func (r *receiver) auditFenced(t *actor.Task) {
 	const patience = 250 * time.Millisecond
 	var audits []*actor.Task
 	for _, m := range r.members {
 		s, _ := r.receiverSet.fleet.Span(m.Span)
-		if s.Phase != fleet.Fenced || !m.Standby || m.audited == s.Revision || m.auditing != nil && !m.auditing.Ended() {
+		if s.Phase != fleet.Fenced && !s.HomeBehind || !m.Standby || m.audited == s.Revision || m.auditing != nil && !m.auditing.Ended() {
 			continue
 		}
 		m.auditing = m.task.Go(func(t *actor.Task) {

@@ -123,7 +123,7 @@ func (s *Span) keeperBoundsLoss() bool { return s.Backlog.kept() && !s.hasGap() 
 // the keeper vouches only for later entries, so exact must say that the caller's write is in the very entry of that clock.
 func (s *Span) Confirmed(clock kv.Timestamp, exact bool) bool {
 	o := &s.Backlog
-	if o.protected() && s.standbyHas() >= clock {
+	if s.countsOnStandby() && s.standbyHas() >= clock {
 		return true
 	}
 	return o.kept() && o.Keepers.Current.Copied >= clock && (!s.hasGap() || exact && clock > o.Keepers.Gap)

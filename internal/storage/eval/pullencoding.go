@@ -234,7 +234,7 @@ func encodeApplied(a *Applied) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.Role.Epoch), a.Role.Revision), a.Role.Mode)
 	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, a.Role.Source), a.Role.LagLimit), a.Role.LossEpoch)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendInt(b, a.Role.LossBegan), a.Number), a.Through)
-	return appendFlags(b, a.Done, a.Incomplete, a.Crowded, a.Role.WaitRemote, a.Role.NeedsLease, a.Role.HasCandidate, a.Reopened)
+	return appendFlags(b, a.Done, a.Incomplete, a.Crowded, a.Role.WaitRemote, a.Role.NeedsLease, a.Role.HasCandidate, a.Reopened, a.Role.StandbyLeaving)
 }
 
 func decodeApplied(r *codec.Reader, a *Applied) error {
@@ -245,7 +245,7 @@ func decodeApplied(r *codec.Reader, a *Applied) error {
 		LossBegan: kv.Version(r.Int()),
 	}
 	a.Number, a.Through = r.Uint(), kv.Timestamp(r.Int())
-	readFlags(r, &a.Done, &a.Incomplete, &a.Crowded, &a.Role.WaitRemote, &a.Role.NeedsLease, &a.Role.HasCandidate, &a.Reopened)
+	readFlags(r, &a.Done, &a.Incomplete, &a.Crowded, &a.Role.WaitRemote, &a.Role.NeedsLease, &a.Role.HasCandidate, &a.Reopened, &a.Role.StandbyLeaving)
 	return r.Finish()
 }
 
