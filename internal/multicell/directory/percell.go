@@ -54,7 +54,7 @@ func (p perCellTable) provide(spec adminapi.TableSpec) (progress adminapi.Progre
 	}
 	var cells []string
 	for _, c := range p.d.Map.Cells {
-		if len(p.parts) == 0 || !c.Retired { // Carts outlive their cell, and so may need its part of a new table.
+		if !c.Retired || len(p.parts) == 0 && (c.MayReturn || outlivesItsCell(p.d.Map, c.Name)) {
 			cells = append(cells, c.Name)
 		}
 	}
@@ -71,6 +71,15 @@ func (p perCellTable) provide(spec adminapi.TableSpec) (progress adminapi.Progre
 		progress = cmp.Or(progress, p.d.progressOfTable(part.Name))
 	}
 	return progress, nil
+}
+
+// outlivesItsCell reports whether programs may still use a forgotten cell's name, and so need its part of a new table. They
+// find it in the ids of carts, and beside the customers of another table's part.
+func outlivesItsCell(m *fleet.Map, name string) bool {
+	return slices.ContainsFunc(m.Tables, func(table fleet.Table) bool {
+		_, cellName, isPart := percell.Split(table.Name)
+		return !table.Dropping && (table.Shards > 0 || isPart && cellName == name)
+	})
 }
 
 // alter serves MethodAlterTable.

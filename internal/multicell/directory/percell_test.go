@@ -141,6 +141,33 @@ func TestAForgottenCellsPartStaysUntilItIsDropped(t *testing.T) {
 	}
 }
 
+func TestAForgottenCellGetsAPartOfANewTableOnlyWhileItsNameIsInUse(t *testing.T) {
+	w := settledWorld(t, 1)
+	mustGetParts := func(name string, parts int) {
+		spec := profiles
+		spec.Name = name
+		w.mustAsk(MethodCreateTable, spec)
+		if w.mustSettle(30 * time.Minute); len(w.stored.PerCell(name)) != parts {
+			t.Errorf("the parts are %+v", w.stored.PerCell(name))
+		}
+	}
+	mustGetParts("earlier", 3)
+	w.cell("east-1").down = true
+	w.mustAsk(MethodFailover, adminapi.FailoverRequest{Cell: "east-1", MaxLoss: time.Hour})
+	w.mustSettle(30 * time.Minute)
+	w.mustAsk(MethodForget, adminapi.ForgetRequest{Cell: "east-1", All: true})
+	mustGetParts("beside-a-part", 3)
+
+	for _, part := range []string{"earlier@east-1", "beside-a-part@east-1"} {
+		w.mustAsk(MethodDropTable, DropRequestFor(w.stored, part))
+		w.mustSettle(30 * time.Minute)
+	}
+	mustGetParts("alone", 2)
+
+	w.mustAsk(MethodCreateInventory, adminapi.InventorySpec{Name: "shop", NoStandby: true})
+	mustGetParts("beside-carts", 3)
+}
+
 func TestWhatAPerCellTableCannotBeIsRefused(t *testing.T) {
 	w := worldWithOrders(t)
 	w.mustAsk(MethodCreateTable, profiles)
