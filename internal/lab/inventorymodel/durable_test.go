@@ -1,30 +1,36 @@
 package inventorymodel
 
-// A durability is a shard's row `durable`.
-type durability int8
+import "fmt"
+
+// A generation counts the changes of the map's setting, so the odd ones are durable. A shard's row `durable` holds the one that
+// made it, or is absent.
+type generation int8
 
 const (
-	plain durability = iota
-	durable
-	ending // Orders still wait, but a failover is followed by a replay.
+	plain          generation = 0 // The row is absent.
+	lastGeneration generation = 3
 )
 
-// durabilitySteps change the setting of shard 0, any number of times.
+// durabilitySteps change the setting of shard 0. A keeper may act on any map that there has been.
 func (sc *scenario) durabilitySteps(all *steps) {
-	change := func(name string, to durability, may func(*shard) bool) {
-		all.addInShard(0, name, func(st *state, _ *[rowCount]int8) {
-			if sh := &st.shard[0]; may(sh) {
-				sh.primary.durability = to
-				sh.endingConfirmed = false
+	all.add("an operator changes the setting", func(st *state) { st.shard[0].generation = min(st.shard[0].generation+1, lastGeneration) })
+	for known := range lastGeneration + 1 {
+		all.addInShard(0, fmt.Sprintf("takes the setting of generation %d", known), func(st *state, _ *[rowCount]int8) {
+			sh := &st.shard[0]
+			if known <= sh.generation && (sh.primary.durability <= known || sc.mistake == staleKeeperObeyed) {
+				sh.primary.durability = known * (known % 2)
 			}
 		})
 	}
-	change("becomes durable", durable, func(*shard) bool { return true })
-	change("begins to end that", ending, func(sh *shard) bool { return sh.primary.durability == durable })
-	change("becomes plain", plain, func(sh *shard) bool {
-		return sh.primary.durability == ending && (sh.endingConfirmed || sc.mistake == endsWithoutStandby)
-	})
 }
+
+// maySkipReplay reports whether the map of some reopening, which is no older than the failover, has the row's generation.
+func (s *shard) maySkipReplay() bool {
+	return s.primary.durability != plain && s.primary.durability == s.failedOverIn && !s.primary.replaying
+}
+
+// mayReplay reports whether the map of some reopening has another.
+func (s *shard) mayReplay() bool { return !s.maySkipReplay() || s.generation != s.failedOverIn }
 
 // answersAtOnce reports whether a write that gives a cart a state is answered before the standby has it.
 func (sc *scenario) answersAtOnce(sh *shard, to cartState) bool {
@@ -46,7 +52,6 @@ func (sc *scenario) noteConfirmedCarts(st *state) {
 	if !sh.isOpen() {
 		return
 	}
-	sh.endingConfirmed = sh.endingConfirmed || sh.primary.durability == ending && sh.standby == sh.primary
 	for c := range cartsEach {
 		found := sh.primary.row[rowCart+c]
 		if found == sh.standby.row[rowCart+c] || found == placed && sc.mistake == readsShowUnconfirmed {

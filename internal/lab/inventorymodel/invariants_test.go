@@ -14,7 +14,7 @@ const (
 // eventualRows returns a shard's rows as they will be once its dropped writes have been replayed.
 func (s *shard) eventualRows() [rowCount]int8 {
 	row := s.primary.row
-	if s.primary.settled < s.lossEpoch && s.primary.durability != durable {
+	if s.primary.settled < s.lossEpoch && !s.maySkipReplay() {
 		old := &s.retired[s.primary.settled]
 		for r := range row {
 			if old.dropped&(1<<r) != 0 {

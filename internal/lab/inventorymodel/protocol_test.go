@@ -51,8 +51,8 @@ const (
 	orderSkipsDurableRow
 	cancelSkipsDurableRow
 	readsShowUnconfirmed
-	endingOpensAtOnce
-	endsWithoutStandby
+	anyGenerationOpens
+	staleKeeperObeyed
 
 	mistakeCount
 )
@@ -167,8 +167,8 @@ func TestEveryMistakeIsCaught(t *testing.T) {
 		orderSkipsDurableRow:  {"a plain order does not check that its shard is plain", durables, orderLost},
 		cancelSkipsDurableRow: {"a plain cancel does not check that its shard is plain", durables, cancelLost},
 		readsShowUnconfirmed:  {"a read or the feed shows an order that the standby lacks", durables, orderLost},
-		endingOpensAtOnce:     {"a shard that is ceasing to be durable opens with no replay", durables, cancelLost},
-		endsWithoutStandby:    {"a shard is plain before its standby has heard of that", durables, cancelLost},
+		anyGenerationOpens:    {"a shard opens with no replay for the row of an earlier generation", durables, cancelLost},
+		staleKeeperObeyed:     {"a keeper with an old map deletes the row of a later generation", durables, cancelLost},
 	}
 	for m := noMistake + 1; m < mistakeCount; m++ {
 		each := cases[m]

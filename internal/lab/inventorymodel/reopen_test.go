@@ -34,7 +34,7 @@ func (sc *scenario) failOver(sh *shard) {
 		}
 	}
 	sh.retired[sh.lossEpoch] = old
-	sh.primary, sh.endingConfirmed = sh.standby, false
+	sh.primary, sh.failedOverIn = sh.standby, sh.generation
 	sh.lossEpoch++
 	if sc.mistake == staysOpen {
 		sh.primary.open = sh.lossEpoch
@@ -74,7 +74,7 @@ func (sc *scenario) reopenSteps(all *steps, s int) {
 	}
 	if sc.durable {
 		add("it is durable, so it is marked settled at once", func(sh *shard) {
-			if sh.primary.durability == durable || sh.primary.durability == ending && sc.mistake == endingOpensAtOnce {
+			if sh.maySkipReplay() || sh.primary.durability != plain && sc.mistake == anyGenerationOpens {
 				sc.settle(sh)
 			}
 		})
@@ -88,11 +88,11 @@ func (sc *scenario) reopenSteps(all *steps, s int) {
 
 func (sc *scenario) replay(sh *shard, epoch int8, r int) {
 	old := &sh.retired[epoch]
-	if sh.primary.durability == durable || old.away || old.dropped&(1<<r) == 0 || sh.primary.settled != epoch && sc.mistake != unguardedReplay {
+	if !sh.mayReplay() || old.away || old.dropped&(1<<r) == 0 || sh.primary.settled != epoch && sc.mistake != unguardedReplay {
 		return
 	}
 	sh.primary.row[r] = old.row[r]
-	sh.primary.replaying = sc.acceptLoss // Nothing else reads it, and it would only multiply the states.
+	sh.primary.replaying = sc.acceptLoss || sh.primary.durability != plain // Nothing else reads it, and it would only multiply the states.
 	if sh.reopening.lossEpoch > 0 && sh.reopening.settled == epoch {
 		sh.reopening.replayed |= 1 << r
 	}

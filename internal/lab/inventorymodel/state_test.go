@@ -71,7 +71,7 @@ type shardRows struct {
 	row           [rowCount]int8
 	settled, open int8
 	replaying     bool
-	durability    durability // A reopening does not replay it.
+	durability    generation // A reopening does not replay it.
 }
 
 // A retiredCopy is what a failover leaves in the old cell.
@@ -94,7 +94,7 @@ type shard struct {
 	retired          [maxFailovers]retiredCopy // By the loss epoch that the failover ended.
 	reopening        reopening
 
-	endingConfirmed bool // The standby has had the present version of the row that says ending.
+	generation, failedOverIn generation // The map's, now and at the last failover.
 }
 
 func (s *shard) isOpen() bool { return s.primary.open == s.lossEpoch }

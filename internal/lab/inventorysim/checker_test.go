@@ -107,7 +107,8 @@ func (ck *checker) eventualRows(shard inventory.Shard) rows {
 	s := ck.w.shard(shard)
 	at := "{" + shard.String() + "}/"
 	settled := uint64(s.primary.number(at + "settled"))
-	skipsReplay := string(s.primary[at+"durable"].Value) == "on" && s.wholeSince(settled)
+	_, replaying := s.primary[at+"replaying"]
+	skipsReplay := string(s.primary[at+"durable"].Value) == strconv.FormatUint(s.failedOverIn, 10) && s.wholeSince(settled) && !replaying
 	if old := s.firstRetiredSince(settled); old != nil && !skipsReplay {
 		return old.rows
 	}

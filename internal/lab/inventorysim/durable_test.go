@@ -20,7 +20,11 @@ func (s *sale) sellDurably(t *actor.Task) {
 	s.durable, s.acceptLoss = true, false
 	operator := t.Go(func(t *actor.Task) {
 		for ; ; t.Sleep(s.upTo(3 * time.Second)) {
-			s.layout.Durable = s.chance(0.7)
+			if durable := s.chance(0.7); durable != s.layout.Durable {
+				if s.layout.Durable = durable; !s.mistake.oneGeneration {
+					s.layout.Generation++
+				}
+			}
 		}
 	})
 	s.sellAndRest(t)
@@ -51,10 +55,18 @@ func (s *sale) noteShown(c *cart, answer inventory.Cart, err error) {
 	}
 }
 
+// makeDurable leaves the story's own handle with the earlier layout.
+func (st *story) makeDurable(shard inventory.Shard) {
+	before := st.layout
+	st.inv = inventory.New(func() inventory.Layout { return before })
+	st.layout.Durable = true
+	st.requireCode("", st.newHandle().SetDurable(st.driver(), shard, true))
+}
+
 func TestADurableShardShowsNoOrderThatItsStandbyLacks(t *testing.T) {
 	tell(t, twoCells, func(st story) {
 		st.stock("mug", 100)
-		st.requireCode("", st.inv.SetDurable(st.driver(), east, true, true))
+		st.makeDurable(east)
 		kept, dropped, held := st.newCart(east, mugs(1)), st.newCart(east, mugs(2)), st.newCart(east, mugs(3))
 		st.requireCode("", errorIn(st.inv.Place(st.driver(), kept.id, kept.lines, kept.order, false)))
 
@@ -71,7 +83,7 @@ func TestADurableShardShowsNoOrderThatItsStandbyLacks(t *testing.T) {
 		st.shard(east).failOver(24 * time.Hour)
 		delete(st.stalled, st.shard(east))
 		st.shard(east).addStandby()
-		st.reopen(st.inv, st.driver(), east, false)
+		st.reopen(st.newHandle(), st.driver(), east, false)
 		st.requireCode(inventory.CartNotFound, errorIn(st.inv.Cart(st.driver(), dropped.id)))
 		st.requireCode("", errorIn(st.inv.Place(st.driver(), held.id, held.lines, held.order, false)))
 		stock, err := st.inv.Stock(st.driver(), "mug")

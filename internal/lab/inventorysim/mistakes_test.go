@@ -22,6 +22,7 @@ type mistake struct {
 	change func(*kv.Command, *kv.Op)
 
 	durable       bool // Only a durable sale shows it.
+	oneGeneration bool // The layout's never rises.
 	trustsSilence bool // The salvage of a cell that is away is taken to be empty.
 	readsOnce     bool // The second round of a count gets the answers of the first.
 }
@@ -80,7 +81,7 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 		durable("a customer's limit is not tested", kv.Add, "/own/", dropGuard),
 		durable("a replay drops a key's ttl", kv.Put, "/own/", func(_ *kv.Command, op *kv.Op) { op.Until = 0 }),
 		durable("a read shows an order that the standby lacks", kv.Check, "/cart/", only(kv.IfConfirmed, dropCondition)),
-		durable("a shard is plain before its standby has heard of that", kv.Put, "/durable", skipStandby),
+		{name: "a change of the setting begins no generation", durable: true, oneGeneration: true},
 		in("a grant does not wait for the standby", items, kv.Add, "/granted/", skipStandby),
 		in("a return does not wait for the standby", carts, kv.Add, "/returned", skipStandby),
 		in("a receipt adds an amount", carts, kv.Add, "/received", dropGuard),

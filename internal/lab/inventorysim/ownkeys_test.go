@@ -54,7 +54,7 @@ func (ck *checker) checkLimits(shards map[inventory.Shard]rows) {
 func TestAKeyIsNotShownAsGoneUntilTheStandbyHasItsDelete(t *testing.T) {
 	tell(t, twoCells, func(st story) {
 		st.stock("mug", 100)
-		st.requireCode("", st.inv.SetDurable(st.driver(), east, true, true))
+		st.makeDurable(east)
 		order, payment := st.newCart(east, mugs(1)), []byte("payment")
 		pay := inventory.KeyOp{Customer: "ann", Op: kv.Op{Kind: kv.Put, Key: payment, Value: []byte("1"), TTL: 24 * time.Hour}}
 		st.requireCode("", errorIn(st.inv.Place(st.driver(), order.id, order.lines, order.order, false, pay)))

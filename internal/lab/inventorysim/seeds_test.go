@@ -152,6 +152,7 @@ func (s *sale) failOver(t *actor.Task, target *span) {
 		}
 		s.tracef("%s fails over, and drops %d entries", target.name, len(target.backlog))
 		target.failOver(s.now + s.upTo(pick(s.world, ms, longestAbsence)))
+		target.failedOverIn = s.layout.Generation
 		target.retired[len(target.retired)-1].unproved = s.durable && s.chance(0.2)
 		s.checker.check()
 		s.after(s.upTo(300*ms), target.addStandby)
@@ -184,7 +185,7 @@ func (s *sale) process(process *actor.Task) {
 	every(200*ms, func(d driver) { s.reopen(inv, d, pick(s.world, s.layout.Shards()...), s.acceptLoss && s.chance(0.4)) })
 	if s.durable {
 		every(300*ms, func(d driver) {
-			s.expect("setting", inv.SetDurable(d, pick(s.world, s.layout.Shards()...), s.layout.Durable, s.chance(0.2)))
+			s.expect("setting", inv.SetDurable(d, pick(s.world, s.layout.Shards()...), s.chance(0.2)))
 		})
 	}
 	process.Sleep(actor.Forever)
@@ -344,6 +345,10 @@ func (s *sale) reopen(inv *inventory.Inventory, d driver, shard inventory.Shard,
 			s.seen["loss accepted"]++
 		}
 		return
+	}
+	if s.durable { // A keeper has the layout and the loss epoch from one map.
+		layout := s.layout
+		inv = inventory.New(func() inventory.Layout { return layout })
 	}
 	askedOldCell := false
 	err := inv.Reopen(d, shard, uint64(lossEpoch), target.wholeSince, func(d inventory.Driver, settled uint64, place []byte) (page inventory.DroppedPage, _ error) {

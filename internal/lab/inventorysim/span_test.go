@@ -84,6 +84,8 @@ type span struct {
 	index   uint64
 	primary rows
 
+	failedOverIn uint64 // The layout's generation at its last failover.
+
 	standby      rows // Nil if there is none.
 	standbyClock kv.Timestamp
 	backlog      []entry

@@ -35,7 +35,7 @@ func runDurableCarts(seed uint64, trace io.Writer) Outcome {
 func (s *cartSale) makeShardsDurable(t *actor.Task) {
 	c := s.newCaller(t, s.cells[0])
 	for _, shard := range s.layout().Shards() {
-		err := c.inv.SetDurable(c.driver(t, patience), shard, true, true)
+		err := c.inv.SetDurable(c.driver(t, patience), shard, true)
 		s.must(err == nil, "shard %v did not become durable: %v", shard, err)
 	}
 	s.durableCells = s.layout().Cells
@@ -199,4 +199,30 @@ func TestStoryADurableShardWithAKeeperSellsWithoutItsStandby(t *testing.T) {
 		sh.mustHaveSold(3)
 		home.each((*machine).start)
 	})
+}
+
+// The standby still has the old setting when it is promoted.
+func TestStoryAShardIsMadePlainWhileItsOnlyStandbyIsOutOfReach(t *testing.T) {
+	for name, again := range map[string]bool{"it stays plain": false, "it is made durable again": true} {
+		t.Run(name, func(t *testing.T) {
+			settings := plainFleet()
+			settings.cells = 2
+			tellOfShop(t, settings, time.Hour, func(sh *shop) {
+				sh.setDurable(true)
+				sh.gives("")(sh.inv.Cancel(sh.driver(), sh.sell(10, nil, false), false)) // The shard has units now.
+				var dropped inventory.CartID
+				old := sh.failOverAfter(func() {
+					sh.setDurable(false)
+					dropped = sh.sell(3, nil, false)
+					if again {
+						sh.setDurable(true)
+					}
+				})
+				sh.mustStay(adminapi.ShardClosed, "once "+old.name+" is back")
+				old.each((*machine).start)
+				sh.mustOpenByItself()
+				sh.mustBe(inventory.Placed, dropped)
+			})
+		})
+	}
 }

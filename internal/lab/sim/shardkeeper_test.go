@@ -426,3 +426,24 @@ func TestStoryAShardIsNotReopenedFromOldDisks(t *testing.T) {
 		})
 	}
 }
+
+// No earlier cell hears of the new one, so the restore leaves no trace of it.
+func TestStoryANewCellThatTheFleetForgetsHasStrandedNoUnits(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		first, before := sh.cell, sh.directory.backUp()
+		sh.routes.cut(sh.routes.bothWays(sh.directory, sh.cells...))
+		earlier := slices.Clone(sh.cells)
+		sh.cell = sh.addCell()
+		sh.routes.cut(sh.routes.bothWays(sh.cell, earlier...))
+		sh.must(sh.until(patience, func() bool { _, known := sh.chronicle.Map.Cell(sh.cell.name); return known }), "the new cell did not register")
+		sh.inv.Hold(sh.driver(), sh.newID(), mugs(5), time.Second) // If it is taken, its units must come back.
+
+		sh.cell.destroy()
+		sh.directory.restore(before)
+		sh.directory.calm()
+		sh.routes.heal()
+		sh.wait(10 * time.Second)
+		sh.cell, sh.inv = first, inventory.New(func() inventory.Layout { layout, _ := sh.remembered().InventoryLayout(shopName); return layout })
+		sh.mustHaveSold(0)
+	})
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// InventoryLayout finds an inventory by its name. Every cell has shards, whatever its duty.
+// InventoryLayout finds an inventory by its name. Every cell but a Newcomer has shards, whatever its duty.
 func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 	carts, exists := m.Table(inventory.Carts.Name(name))
 	if !exists {
@@ -16,8 +16,11 @@ func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 	}
 	layout := inventory.Layout{ShardsPerCell: carts.Shards, Keep: carts.Keep, NoStandby: carts.NoStandby, Durable: carts.Durable, Restored: carts.RestoredCells != ""}
 	for _, c := range m.Cells {
-		layout.Cells = append(layout.Cells, c.Name)
+		if !c.Newcomer {
+			layout.Cells = append(layout.Cells, c.Name)
+		}
 	}
+	layout.Generation = uint64(carts.DurableIn)
 	layout.Kept = slices.ContainsFunc(m.Spans, func(s Span) bool { return s.Keeper != nil && s.Table == carts.Name })
 	layout.Cells = carts.RestoredCells.AddTo(layout.Cells)
 	return layout, true

@@ -11,14 +11,9 @@ import (
 //
 // The shard itself holds the setting, in its row `durable`. A write that finishes a cart without waiting checks that the row
 // is absent, whatever its caller's layout says. So a promoted copy that has the row has every order that did not wait.
-
-// The values of the row `durable`.
-var (
-	durableOn = []byte("on")
-
-	// Orders still wait, but a failover is followed by a replay, since it may have dropped the row's deletion and orders after that.
-	durableEnding = []byte("ending")
-)
+//
+// The row holds the Layout.Generation that made it. A reopening trusts it only in that generation, so a shard can delete it
+// without its standby. See journal/6712-a-shard-is-made-plain-without-its-standby.md.
 
 var (
 	errUnconfirmed = &Error{Code: Unavailable, Detail: "its last change has yet to reach a second cell; try again", transient: true}
@@ -32,9 +27,15 @@ func DurableKey(key []byte) []byte {
 	return []byte("{" + string(shard) + "}/" + rowDurable)
 }
 
-// SetDurable gives an open shard a setting. If it has had to change that, or is asked to confirm, it returns only once no
-// failover can undo the setting. Any number of callers may run it at once.
-func (inv *Inventory) SetDurable(d Driver, shard Shard, durable, confirm bool) error {
+// IsDurableKey reports whether a key of the table of carts is that row. A restore leaves it out, as its generation is another table's.
+func IsDurableKey(key []byte) bool {
+	_, row := rowOf(key)
+	return string(row) == rowDurable
+}
+
+// SetDurable gives an open shard the layout's setting, unless it has a later one. If it has had to make the shard durable, or
+// is asked to confirm, it returns only once no failover can undo that. Any number of callers may run it at once.
+func (inv *Inventory) SetDurable(d Driver, shard Shard, confirm bool) error {
 	c, key := inv.begin(d), shard.key(rowDurable)
 	return c.persist(func() error {
 		found, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(get(key))})
@@ -42,25 +43,26 @@ func (inv *Inventory) SetDurable(d Driver, shard Shard, durable, confirm bool) e
 			return err
 		}
 		row := found.Items[1]
-		set := func(op kv.Op) error {
-			op.If = hasVersion(row.Version)
-			result, err := c.execInShard(shard, c.protected(shard.whileOpen(op)...))
-			if err = mustHold(result, err); err == nil {
-				row = result.Items[1]
-			}
+		switch generation, err := numberIn(row); {
+		case err != nil:
 			return err
+		case uint64(generation) > c.layout.Generation:
+			return failf(Unavailable, "the setting of shard %v has changed again", shard)
+		case c.layout.Durable && (confirm || !c.isPresentSetting(row)):
+			set := put(key, decimal(int64(c.layout.Generation)))
+			set.If = hasVersion(row.Version)
+			return mustHold(c.execInShard(shard, c.protected(shard.whileOpen(set)...)))
+		case !c.layout.Durable && row.Found:
+			unset := kv.Op{Kind: kv.Delete, Key: key, If: hasVersion(row.Version)}
+			return mustHold(c.execInShard(shard, kv.Command{Ops: shard.whileOpen(unset)}))
 		}
-		switch {
-		case durable && (confirm || !bytes.Equal(row.Value, durableOn)):
-			return set(put(key, durableOn))
-		case durable || !row.Found:
-			return nil // If a failover drops the row's deletion, the keeper repeats it.
-		}
-		if err := set(put(key, durableEnding)); err != nil {
-			return err
-		}
-		return set(kv.Op{Kind: kv.Delete, Key: key})
+		return nil
 	})
+}
+
+// isPresentSetting reports whether a row `durable` is of the layout's generation. Nobody has then deleted it in any copy.
+func (c call) isPresentSetting(row kv.Item) bool {
+	return c.layout.Durable && row.Found && bytes.Equal(row.Value, decimal(int64(c.layout.Generation)))
 }
 
 // checkShowable returns nil if a cart may be shown as it was found. In a durable shard, one that has finished may be shown only

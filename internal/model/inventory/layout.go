@@ -43,6 +43,7 @@ type Layout struct {
 	Keep          time.Duration // A finished cart stays in its shard for this long.
 	NoStandby     bool          // The tables have no standbys, so transfers do not wait for any.
 	Durable       bool          // Orders and cancels always wait. A shard may say so too, and is then obeyed.
+	Generation    uint64        // It rises with each change of Durable. Only SetDurable and Reopen need it.
 	Kept          bool          // It has keepers, so a write that waits does not need its standby.
 	Restored      bool          // A restore of a backup created it.
 }

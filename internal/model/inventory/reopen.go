@@ -1,10 +1,6 @@
 package inventory
 
-import (
-	"bytes"
-
-	"github.com/cellstone/cellstone/internal/model/kv"
-)
+import "github.com/cellstone/cellstone/internal/model/kv"
 
 // A shard is open while its row `open` holds its span's loss epoch, so a failover closes it at once. Its row `settled` is the
 // latest loss epoch whose dropped writes have been replayed or given up. A shard opens only once its standby has that row.
@@ -34,8 +30,8 @@ func (inv *Inventory) ReadGate(d Driver, shard Shard) (Gate, error) {
 	return Gate{Settled: uint64(settled), Replaying: result.Items[1].Found, Replayed: mark.writes, Marked: isRepairMark(result.Items[2])}, err
 }
 
-// Reopen replays a closed shard's dropped writes, and opens it. The lossEpoch is its span's, as the caller's map has it.
-// Only after Reopen or AcceptLoss has returned nil may the old cell's copy be freed.
+// Reopen replays a closed shard's dropped writes, and opens it. The lossEpoch is its span's, as the caller's map has it,
+// and the layout must be no older than that map. Only after Reopen or AcceptLoss has returned nil may the old cell's copy be freed.
 //
 // If every failover since the loss epoch `settled` was whole, a durable shard opens with no salvage.
 //
@@ -86,7 +82,7 @@ func (r reopening) attempt() error {
 	case r.salvage == nil && (mark.torn || damaged != nil):
 		return failf(Replaying, "some dropped carts of shard %v are half replayed, so the rest must follow; bring its old cell back", r.shard)
 	case r.salvage == nil:
-	case replaying.Found || !bytes.Equal(result.Items[3].Value, durableOn) || !r.wholeSince(uint64(settled)):
+	case replaying.Found || !r.isPresentSetting(result.Items[3]) || !r.wholeSince(uint64(settled)):
 		if replaying, err = r.replay(settled, stillSettled, replaying); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -47,7 +48,7 @@ func (to destinations) partsIn(l Layout) []Part {
 }
 
 // sort returns some rows of a stored table as they are to be stored, by the table that takes them. It leaves out the rows of a
-// shared table that the backup does not list, which its fleet had forgotten.
+// shared table that the backup does not list, which its fleet had forgotten, and the shards' own setting of durability.
 func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]eval.Keyed {
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
@@ -67,7 +68,7 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 		if spec.Group != "" {
 			row.Key = sharedtable.AppendKey(nil, spec.Name, row.Key)
 		}
-		if listed {
+		if listed && (spec.Shards == 0 || !inventory.IsDurableKey(row.Key)) {
 			sorted[spec.StoredIn()] = append(sorted[spec.StoredIn()], row)
 		}
 	}

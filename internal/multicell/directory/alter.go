@@ -106,6 +106,9 @@ func (d *draft) replaceTable(next fleet.Table, what string) error {
 	}
 	old, _ := d.Map.Table(next.Name)
 	next.Revision = (next.Revision + 1).In(d.Map.Era)
+	if next.DurableIn = old.DurableIn; next.Durable != old.Durable {
+		next.DurableIn = next.Revision
+	}
 	d.Map = d.Map.Merge(&fleet.Map{Tables: []fleet.Table{next}})
 	for _, s := range spans {
 		if next.LagLimit != old.LagLimit {

@@ -115,6 +115,7 @@ func (d *draft) amend(s fleet.Span, change func(*note)) {
 // putCell adds or revises a cell's record.
 func (d *draft) putCell(c fleet.Cell, what string) {
 	c.Revision++
+	c.Newcomer = c.Newcomer && c.Joining
 	d.Map = d.Map.Merge(&fleet.Map{Cells: []fleet.Cell{c}})
 	d.tell("cell "+c.Name+" "+what, fleet.Span{})
 }

@@ -68,10 +68,14 @@ func (s *keptShard) awaitSetting(t *actor.Task, req Request) (adminapi.ShardStat
 	if req.Durable != s.isDurable() {
 		return status, s.notReady("news of the change is still on its way")
 	}
-	if err := s.protocol.SetDurable(s.driver(t, actor.Timeout), s.Shard, req.Durable, true); err != nil {
+	switch err := s.protocol.SetDurable(s.driver(t, actor.Timeout), s.Shard, true); {
+	case err == nil:
+		status.State = adminapi.ShardOpen
+	case !req.Durable && inventory.CodeOf(err) == inventory.ShardClosed: // It takes no order, so none of its orders waits.
+		status.State = adminapi.ShardClosed
+	default:
 		return status, s.notReady(err)
 	}
-	status.State = adminapi.ShardOpen
 	return status, nil
 }
 

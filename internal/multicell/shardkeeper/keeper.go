@@ -138,7 +138,7 @@ func (k *Keeper) start(t *actor.Task, placed fleet.PlacedShard) *keptShard {
 func (s *keptShard) isDurable() bool { return s.keeper.maps.layout(s.Inventory).Durable }
 
 func (s *keptShard) followSetting(d inventory.Driver, shard inventory.Shard) error {
-	return s.protocol.SetDurable(d, shard, s.isDurable(), false)
+	return s.protocol.SetDurable(d, shard, false)
 }
 
 func (s *keptShard) repeat(t *actor.Task, what string, pass func(inventory.Driver, inventory.Shard) error) {
