@@ -155,7 +155,7 @@ func (s *cartSale) awaitOpenShards() {
 		placed := func() fleet.PlacedShard { return s.chronicle.Map.Shards()[i] }
 		s.await("the reopening of "+shard.Name(), func() error {
 			status := s.askKeeperOf(placed, shardkeeper.MethodStatus)
-			needsNobody := slices.Contains(s.durableCells, shard.Cell) && placed().Span.WholeSince(placed().Inherited)
+			needsNobody := status.State == adminapi.ShardClosed && placed().Span.WholeSince(placed().Inherited) && s.isDurable(placed())
 			if status.State == adminapi.ShardClosed && !needsNobody && (strings.Contains(status.Reason, "backlog overflowed") || status.DroppedIn != "" && s.site(status.DroppedIn).destroyed) {
 				s.note(cartLossAgreed, nil)
 				s.lossAccepted[shard.Shard] = true

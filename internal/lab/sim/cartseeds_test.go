@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -64,6 +65,7 @@ func runSale(seed uint64, trace io.Writer, durable bool, waitOut func(*cartSale,
 		g.insist(directory.MethodCreateInventory, spec)
 		g.settle()
 		s := &cartSale{globe: g, durable: durable, scheduler: actor.NewScheduler(nil), lossAccepted: map[inventory.Shard]bool{}}
+		s.hadKeeper = map[fleet.Copy]bool{}
 		defer s.scheduler.Close()
 		s.inTask(s.stockItems)
 		if durable {
@@ -92,7 +94,8 @@ type cartSale struct {
 	wakeAt    time.Duration
 	durable   bool
 
-	durableCells []string // Their shards were durable before the faults. A later cell's may be failed over before it is.
+	durableCells []string            // Their shards were durable before the faults.
+	hadKeeper    map[fleet.Copy]bool // By home.
 
 	items        []string
 	carts        []*soldCart
@@ -252,7 +255,7 @@ func (c *cartCaller) place(d inventory.Driver, cart *soldCart) {
 	c.change(cart, inventory.Placed, func() (inventory.Cart, error) {
 		waits := c.chance(0.2)
 		answer, err := c.inv.Place(d, cart.id, cart.lines, []byte(cart.id.String()), waits, c.countOrder(cart, 1)...)
-		cart.waited = cart.waited || waits && err == nil
+		cart.waited = cart.waited || (waits || c.durable) && err == nil
 		return answer, err
 	})
 }

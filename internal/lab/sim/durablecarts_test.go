@@ -46,12 +46,22 @@ func (s *cartSale) makeShardsDurable(t *actor.Task) {
 func (s *cartSale) endOnceAKeeperIsOverruled() {
 	for _, span := range s.chronicle.Map.Spans {
 		_, _, ofInventory := inventory.SplitTableName(span.Table)
-		if ofInventory && slices.ContainsFunc(span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Uncertain }) {
+		s.hadKeeper[span.Home] = s.hadKeeper[span.Home] || len(span.WithoutCandidate().Keepers()) > 0
+		if ofInventory && slices.ContainsFunc(span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Uncertain && s.hadKeeper[r.Copy] }) {
 			s.note(cartKeeperOverruled, nil)
 			panic(stopped{})
 		}
 	}
 	s.after(50*ms, s.endOnceAKeeperIsOverruled)
+}
+
+// isDurable reports whether a shard had its setting before the faults, or has it now. A later cell's may be failed over first.
+func (s *cartSale) isDurable(shard fleet.PlacedShard) bool {
+	if !s.durable || slices.Contains(s.durableCells, shard.Cell) {
+		return s.durable
+	}
+	_, found := s.rows(shard.Span, shard.Span.Home)[string(inventory.DurableKey([]byte("{"+shard.Shard.String()+"}/")))]
+	return found
 }
 
 // customerIn returns a customer whose keys are in a shard.
