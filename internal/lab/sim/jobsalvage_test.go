@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -101,6 +103,36 @@ func TestStoryASalvageListsNoJobAfterAPlainFailover(t *testing.T) {
 		sc.isolate(sc.home)
 		sc.failOver(sc.home, anyLoss)
 		sc.scaleJob(service, 0)
+		sc.heal()
+		sc.settle()
+		jobs := sc.salvagedJobs()
+		sc.must(len(jobs) == 0, "the salvage lists %+v", jobs)
+	})
+}
+
+// A sweep takes a job from 10 minutes after its end, and the old home may return much later.
+func TestStoryASalvageListsNoJobThatItsNewHomeHasSwept(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.acceptJob(service)
+		key := append(engine.ShardOf(service.Spec.Name).Prefix(), service.Spec.Name...)
+		run := func(op kv.Op) (row kv.Item) {
+			sc.await("an operation on the job's row", func() error {
+				err := errors.New("it was not answered")
+				newOrderLog(sc.globe, nil).send(sc.jobShard(service).Home, kv.Command{Ops: []kv.Op{op}}, func(result kv.Result) {
+					if result.Code == kv.OK {
+						row, err = result.Items[0], nil
+					}
+				})
+				sc.wait(time.Second)
+				return err
+			})
+			return row
+		}
+		sc.isolate(sc.home)
+		run(kv.Op{Kind: kv.Put, Key: key, Value: run(kv.Op{Kind: kv.Get, Key: key}).Value}) // As news of a task would.
+		sc.failOver(sc.home, anyLoss)
+		run(kv.Op{Kind: kv.Delete, Key: key})
 		sc.heal()
 		sc.settle()
 		jobs := sc.salvagedJobs()

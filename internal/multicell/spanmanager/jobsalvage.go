@@ -17,7 +17,10 @@ const jobReads = 32
 
 // lostJobs turns a page of rows into the jobs that their home does not cover. Unless it compares, that is all of them.
 // It reports whether the home answered.
-func lostJobs(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite, compares bool) (lost []fleet.DroppedJob, compared bool, _ error) {
+//
+// The home may have swept a job since, or forgotten its requests. So if a whole failover has kept those up to some time, no
+// earlier one is listed. A wrong clock can then hide only a request that was never accepted.
+func lostJobs(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite, keptUpTo kv.Timestamp, compares bool) (lost []fleet.DroppedJob, compared bool, _ error) {
 	rows = slices.DeleteFunc(rows, func(row fleet.DroppedWrite) bool { return !engine.IsJobKey(row.Key) })
 	served := map[string][]byte{}
 	for some := range slices.Chunk(rows, jobReads) {
@@ -37,6 +40,9 @@ func lostJobs(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite, compares 
 		kept, err := engine.ParseJob(row.Key, row.Value)
 		if err != nil {
 			return nil, false, err
+		}
+		if kept.LastRequest() <= keptUpTo {
+			continue
 		}
 		if value, found := served[string(row.Key)]; found {
 			present, err := engine.ParseJob(row.Key, value)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -131,7 +132,11 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	}
 	lacks := w.unrecordedDeletes || answer.LacksDeletes || w.Table == cursor.Table && cursor.LacksDeletes
 	if fleet.IsSystem(w.Table) {
-		jobs, compared, err := lostJobs(t, w, answer.Writes, compares)
+		var keptUpTo kv.Timestamp
+		if w.WasWhole() && !uncertain {
+			keptUpTo = w.Cut
+		}
+		jobs, compared, err := lostJobs(t, w, answer.Writes, keptUpTo, compares)
 		if err == nil && compares && !compared && !cursor.AllowUncertain {
 			err = w.errNoHome()
 		}

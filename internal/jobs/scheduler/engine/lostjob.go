@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -53,6 +54,11 @@ func (j StoredJob) Covers(other StoredJob) bool {
 		return false
 	}
 	return sameSpec(a.Spec, b.Spec) || (a.Requested == b.Requested || hadSubmissions) && a.Scaled >= b.Scaled
+}
+
+// LastRequest dates the job's last submission, scaling or stop.
+func (j StoredJob) LastRequest() kv.Timestamp {
+	return max(j.record.Submitted, j.record.Requested, j.record.Scaled)
 }
 
 // Dropped describes the job, with a spec that can be submitted again.
