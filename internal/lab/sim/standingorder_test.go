@@ -12,7 +12,10 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-var usualOrder = adminapi.PolicyRequest{After: 5 * time.Second, MaxLoss: 15 * time.Second, For: time.Hour}
+var (
+	usualOrder   = adminapi.PolicyRequest{After: 5 * time.Second, MaxLoss: 15 * time.Second, For: time.Hour}
+	lenientOrder = adminapi.PolicyRequest{After: usualOrder.After, MaxLoss: time.Hour, For: time.Hour}
+)
 
 func fleetOf(cells int) fleetSettings {
 	settings := plainFleet()
@@ -104,6 +107,33 @@ func TestStoryAStandingOrderFailsASilentCellOverWithin12Seconds(t *testing.T) {
 	}
 }
 
+func TestStoryAStandingOrderCoversEveryCellAgainAfterAFailback(t *testing.T) {
+	for name, next := range map[string]func(*scene) *site{
+		"the same cell":  func(sc *scene) *site { return sc.home },
+		"another region": func(sc *scene) *site { return sc.standby },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleet(t, plainFleet(), func(sc *scene) {
+				sc.giveOrder(usualOrder)
+				sc.wait(time.Second)
+				sc.failOverByOrderAndBack(sc.home)
+				fences := sc.policy().Fences
+				sc.must(len(fences) == 1 && fences[0].FailedBack, "the order has recorded %+v", fences)
+				lost := next(sc)
+				lost.each((*machine).cutPower)
+				sc.expect(lost.name+" was failed over", func() bool {
+					c, _ := sc.chronicle.Map.Cell(lost.name)
+					return c.Duty == fleet.Failed
+				})
+				fences = sc.policy().Fences
+				last := fences[len(fences)-1]
+				sc.must(last.Cell == lost.name && !last.FailedBack, "the order has recorded %+v", fences)
+				sc.giveOrder(adminapi.PolicyRequest{Off: true})
+			})
+		})
+	}
+}
+
 func TestStoryAStandingOrderLeavesACellAlone(t *testing.T) {
 	for name, story := range map[string]func(*scene){
 		"pause": func(sc *scene) {
@@ -129,7 +159,7 @@ func TestStoryAStandingOrderLeavesACellAlone(t *testing.T) {
 					m.start()
 					sc.wait(5 * time.Second)
 				}
-				sc.giveOrder(adminapi.PolicyRequest{After: usualOrder.After, MaxLoss: time.Hour, For: time.Hour})
+				sc.giveOrder(lenientOrder)
 			})
 		},
 		"no room": func(sc *scene) {
@@ -164,17 +194,24 @@ func TestStoryAStandingOrderLeavesACellAlone(t *testing.T) {
 				sc.home.each((*machine).cutPower)
 				powerCycle(sc.directory)
 				sc.wait(3 * time.Second)
-				sc.giveOrder(adminapi.PolicyRequest{After: usualOrder.After, MaxLoss: time.Hour, For: time.Hour})
+				sc.giveOrder(lenientOrder)
 			})
 		},
-		"second outage": func(sc *scene) {
-			sc.failOverByOrderAndBack(sc.home)
-			sc.mustHoldBack(sc.home, failoverpolicy.CodeFencedBefore, cutPowerOf(sc.home))
-			sc.giveOrder(usualOrder)
+		"called off": func(sc *scene) {
+			sc.giveOrder(lenientOrder)
+			sc.home.each((*machine).cutPower)
+			sc.expect("the directory had fenced the span", func() bool { return sc.decided().Phase == fleet.Fenced })
+			cut := sc.isolate(sc.standby)
+			sc.expect("the failover was called off", func() bool { return sc.decided().Phase == fleet.Serving && sc.decided().Epoch == 1 })
+			sc.mustHoldBack(sc.home, failoverpolicy.CodeFencedBefore, func() { sc.routes.mend(cut) })
+			sc.giveOrder(lenientOrder)
 			sc.expectFailed(sc.home)
 		},
 		"second region": func(sc *scene) {
-			sc.failOverByOrderAndBack(sc.home)
+			sc.home.each((*machine).cutPower)
+			sc.expectFailed(sc.home)
+			sc.home.each((*machine).start)
+			sc.settle()
 			sc.mustHoldBack(sc.standby, failoverpolicy.CodeOtherRegion, cutPowerOf(sc.standby))
 		},
 		"two regions at once": func(sc *scene) {
@@ -204,7 +241,7 @@ func TestStoryAStandingOrderLeavesACellAlone(t *testing.T) {
 func TestStoryAStandingOrderSparesACellThatRenewsWithItsStandbys(t *testing.T) {
 	tellOfFleet(t, largeCells(2), func(sc *scene) {
 		victims, _ := sc.spareWatchedRange()
-		sc.giveOrder(adminapi.PolicyRequest{After: usualOrder.After, MaxLoss: time.Hour, For: time.Hour})
+		sc.giveOrder(lenientOrder)
 		sc.mustHoldBack(sc.home, failoverpolicy.CodeStillRenewing, func() {
 			sc.part(sc.home, sc.directory)
 			sc.home.stopMetadataRange(victims, (*machine).cutPower)

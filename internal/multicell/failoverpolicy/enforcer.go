@@ -107,7 +107,9 @@ func (e *Enforcer) Status(t *actor.Task) *adminapi.Policy {
 		status.State = lapse.Code
 	}
 	for _, f := range order.Fences {
-		status.Fences = append(status.Fences, adminapi.PolicyFence{Cell: f.Cell, Region: f.Region, Time: timeOf(f.Time), Loss: adminapi.MillisOf(f.PossibleLoss)})
+		status.Fences = append(status.Fences, adminapi.PolicyFence{
+			Cell: f.Cell, Region: f.Region, Time: timeOf(f.Time), Loss: adminapi.MillisOf(f.PossibleLoss), FailedBack: f.failedBack(facts.Map),
+		})
 	}
 	for _, home := range facts.Homes {
 		reason := e.objection(t, order, facts, home)

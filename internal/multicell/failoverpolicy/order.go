@@ -48,7 +48,7 @@ type Order struct {
 	// that the order was withdrawn, or what it has done.
 	Era fleet.Era `json:"era"`
 
-	Fences []Fence `json:"fences,omitempty"`
+	Fences []Fence `json:"fences,omitempty"` // The last of each cell, oldest first.
 }
 
 // A Fence records that the order began a failover. It is stored in the same write as the fence itself.
@@ -57,6 +57,15 @@ type Fence struct {
 	Region       string        `json:"region"`
 	Time         kv.Timestamp  `json:"time"`
 	PossibleLoss time.Duration `json:"possible_loss_ns"`
+
+	PriorOutage fleet.Revision `json:"prior_outage,omitempty"` // The cell's Outage until then.
+}
+
+// failedBack reports whether the fence led to a failover, and an operator has since given the cell its duties back. Only
+// that lets the order act again, so it cannot flap.
+func (f Fence) failedBack(m *fleet.Map) bool {
+	c, known := m.Cell(f.Cell)
+	return known && c.Duty != fleet.Failed && c.Outage != f.PriorOutage
 }
 
 // Facts are what the directory knows at one moment.
@@ -123,6 +132,7 @@ func (o *Order) objection(f Facts, cellName string) *adminapi.Error {
 		return hold(codeNotYet, "%s is not a silent home", cellName)
 	}
 	home := f.Homes[i]
+	fences := slices.DeleteFunc(slices.Clone(o.Fences), func(fence Fence) bool { return fence.failedBack(f.Map) })
 	// Cells that fall silent together reach the limit up to a report apart, so the others count from half of it.
 	rival := slices.IndexFunc(f.Homes, func(h Home) bool { return h.Region != home.Region && o.outlasts(2*h.Unheard) })
 	switch {
@@ -132,10 +142,10 @@ func (o *Order) objection(f Facts, cellName string) *adminapi.Error {
 		return hold(CodeStillRenewing, "it does not report to the directory, but has lately renewed its leases, so it may be serving")
 	case !f.Map.Hears(cellName):
 		return hold(CodeSuspended, "the directory has not heard from it since it restarted, and only an operator can answer for that")
-	case slices.ContainsFunc(o.Fences, func(fence Fence) bool { return fence.Cell == cellName }):
-		return hold(CodeFencedBefore, "the order has fenced it once already, and must be given again")
-	case len(o.Fences) > 0 && o.Fences[0].Region != home.Region:
-		return hold(CodeOtherRegion, "the order has acted in region %s, and acts in no other until it is given again", o.Fences[0].Region)
+	case slices.ContainsFunc(fences, func(fence Fence) bool { return fence.Cell == cellName }):
+		return hold(CodeFencedBefore, "the order's last failover of it was called off, so the order must be given again")
+	case len(fences) > 0 && fences[0].Region != home.Region:
+		return hold(CodeOtherRegion, "the order has fenced %s, and acts in no other region until that is failed back, or the order is given again", fences[0].Cell)
 	case rival >= 0:
 		return hold(CodeSeveralRegions, "%s in another region is silent too, so the fault may be the directory's own", f.Homes[rival].Name)
 	}
@@ -169,6 +179,7 @@ func (o *Order) permit(f Facts, plan adminapi.Failover) (*Order, error) {
 	}
 	c, _ := f.Map.Cell(plan.Cell)
 	next := *o
-	next.Fences = append(slices.Clip(o.Fences), Fence{Cell: c.Name, Region: c.Region, Time: f.Now, PossibleLoss: plan.Loss.Duration()})
+	next.Fences = slices.DeleteFunc(slices.Clone(o.Fences), func(fence Fence) bool { return fence.Cell == c.Name })
+	next.Fences = append(next.Fences, Fence{Cell: c.Name, Region: c.Region, Time: f.Now, PossibleLoss: plan.Loss.Duration(), PriorOutage: c.Outage})
 	return &next, nil
 }

@@ -48,6 +48,8 @@ type PolicyFence struct {
 	Region string    `json:"region"`
 	Time   time.Time `json:"time"`
 	Loss   Millis    `json:"possible_loss_ms"`
+
+	FailedBack bool `json:"failed_back,omitempty"` // So the fence no longer limits the order.
 }
 
 // A PolicyHold says why the order does not fail a silent cell over.

@@ -25,8 +25,8 @@ itself, once nobody has heard from it for that long. That can lose writes, just 
 be more than that.
 
 It leaves a cell alone if the loss is unknown or larger, if the cell still renews
-its leases, or if the others have no room. "status" then says why. An order fences
-each cell once at most, and only cells of one region. So give it again after a failback.
+its leases, or if the others have no room. "status" then says why. Once it has
+fenced a cell, it covers only the others of that region, until you fail the cell back.
 
 With --not-restored, give your standing word that no data folder or machine will be
 put back from a copy, for up to %.0fh. After a crash or a power cut, nodes then do
@@ -181,7 +181,7 @@ func writePolicy(w io.Writer, p adminapi.Policy) {
 	for _, f := range p.Fences {
 		fmt.Fprintf(w, "It fenced %s at %s, with a possible loss of %s.\n", f.Cell, f.Time.Format(time.RFC3339), seconds(f.Loss))
 	}
-	if len(p.Fences) > 0 && p.State == adminapi.PolicyActive {
-		fmt.Fprintf(w, "Until it is given again, it covers only the other cells of region %s.\n", p.Fences[0].Region)
+	if i := slices.IndexFunc(p.Fences, func(f adminapi.PolicyFence) bool { return !f.FailedBack }); i >= 0 && p.State == adminapi.PolicyActive {
+		fmt.Fprintf(w, "Until %s is failed back or the order is given again, it covers only the other cells of region %s.\n", p.Fences[i].Cell, p.Fences[i].Region)
 	}
 }
