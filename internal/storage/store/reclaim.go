@@ -39,7 +39,16 @@ type garbage struct {
 	erased  atomic.Bool  // A whole replica has been erased or replaced since then.
 	written atomic.Int64 // The bytes that Pebble has been given since then.
 
-	cuts atomic.Pointer[[][]byte] // In order. See cutPolicy.
+	cuts     atomic.Pointer[[][]byte] // In order. See cutPolicy.
+	separate atomic.Bool              // See landsOnInlineValues.
+}
+
+func (g *garbage) separationPolicy() pebble.ValueSeparationPolicy {
+	policy := separateValues(g.limit())
+	if g.separate.Load() {
+		policy.MaxBlobReferenceDepth = 1
+	}
+	return policy
 }
 
 func (g *garbage) limit() float64 {
@@ -112,6 +121,7 @@ func (s *Store) flushInPieces() error {
 // a compaction needs room for all of its output. Each round takes each table down by at least one level.
 func (s *Store) compactToBottom(ctx context.Context) error {
 	defer s.garbage.cuts.Store(nil)
+	defer s.garbage.separate.Store(false)
 	for range len(s.options.Levels) - 1 {
 		levels, err := s.db.SSTables()
 		if err != nil {
@@ -123,6 +133,7 @@ func (s *Store) compactToBottom(ctx context.Context) error {
 				key := tables[i].Smallest.UserKey
 				at, _ := slices.BinarySearchFunc(starts, key, bytes.Compare)
 				s.garbage.cuts.Store(new(starts[max(0, at-nearbyCuts):min(at+nearbyCuts, len(starts))]))
+				s.garbage.separate.Store(s.landsOnInlineValues(&tables[i], levels[len(levels)-1]))
 				if err := s.compactTableAt(ctx, key); err != nil {
 					return err
 				}
@@ -130,6 +141,22 @@ func (s *Store) compactToBottom(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// landsOnInlineValues reports whether the tables of the last level that a table overlaps are larger than their values in blob
+// files. A snapshot's are, and Pebble leaves their values in them once they refer to any blob file. Each compaction would then
+// copy those, and CompactionRoom would keep a disk full that had room before the snapshot. To write new blob files instead
+// costs at most twice as much, once.
+func (s *Store) landsOnInlineValues(table *pebble.SSTableInfo, last []pebble.SSTableInfo) bool {
+	s.scheduler.takeTurn() // The tables share their blob references with Pebble.
+	defer s.scheduler.endTurn()
+	inline, separated := uint64(0), blobBytes(&table.TableInfo)
+	for i := range last {
+		if t := &last[i].TableInfo; bytes.Compare(t.Smallest.UserKey, table.Largest.UserKey) <= 0 && bytes.Compare(t.Largest.UserKey, table.Smallest.UserKey) >= 0 {
+			inline, separated = inline+t.Size, separated+blobBytes(t)
+		}
+	}
+	return inline > separated
 }
 
 func startsOfLargeTables(levels [][]pebble.SSTableInfo) (starts [][]byte) {

@@ -98,6 +98,27 @@ func TestRoomIsKeptForWhatIsNotFlushed(t *testing.T) {
 	}
 }
 
+// A snapshot's tables hold their values themselves, so each compaction that touches one needs room for them all.
+func TestASnapshotOfLargeValuesDoesNotKeepADiskFull(t *testing.T) {
+	const rows, size = 500, 4000
+	bubble.Test(t, func(t *testing.T) {
+		source, r, state := open(t, vfs.NewMem()), open(t, vfs.NewMem()), stateOf(1, keyspace.Whole(1))
+		defer source.close()
+		defer r.close()
+		source.apply(&state, rowsOf(rows, size))
+		r.must(r.stage(source, state.Range.ID, 1<<20).Install(state.Range.Bounds))
+		r.SetShortOfSpace(true)
+		for i := range 2 {
+			overwriteAndDelete := eval.Effects{Changes: []eval.Change{rowsOf(rows, size).Changes[100+i], rowsOf(rows, 0).Changes[200+i]}}
+			r.must(r.Apply([]Update{quick(&state, overwriteAndDelete)}))
+			r.must(r.Reclaim(t.Context(), math.MaxInt64))
+		}
+		if room := r.CompactionRoom(); room > rows*size/10 {
+			t.Errorf("%d bytes are kept for compactions", room)
+		}
+	})
+}
+
 func TestScatteredDeletesAreReclaimedWithLittleRoom(t *testing.T) {
 	const tables, rows = 6, 12_000 // Each table takes over a mebibyte.
 	bubble.Test(t, func(t *testing.T) {

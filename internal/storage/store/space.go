@@ -50,16 +50,15 @@ func Padding(name string) byte {
 }
 
 // CompactionRoom estimates the free space that flushes and compactions may yet need. The largest usual compaction
-// rewrites all of level 0 and the level below it.
+// rewrites all of level 0 and the level below it. Which level that is changes with each compaction, so all are counted, up to
+// the size that it can have. Otherwise a disk near the line would be full and roomy by turns.
 func (s *Store) CompactionRoom() uint64 {
 	m := s.metrics()
-	room := m.Levels[0].TablesSize
+	below := int64(0)
 	for _, level := range m.Levels[1:] {
-		if level.TablesSize > 0 {
-			room += min(level.TablesSize, 2*s.options.LBaseMaxBytes)
-			break
-		}
+		below += level.TablesSize
 	}
+	room := m.Levels[0].TablesSize + min(below, 2*s.options.LBaseMaxBytes)
 	return uint64(max(0, room-m.Compact.InProgressBytes)) + s.unflushed()
 }
 

@@ -147,7 +147,7 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging"), sleep: o.Sleep}
-	s.options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separateValues(s.garbage.limit()) }
+	s.options.Experimental.ValueSeparationPolicy = s.garbage.separationPolicy
 	s.options.Experimental.SpanPolicyFunc = s.garbage.cutPolicy
 	s.options.AddEventListener(pebble.EventListener{FlushEnd: s.noteFlush})
 	s.scheduler = attachScheduler(s.options)
