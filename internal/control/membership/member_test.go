@@ -447,3 +447,24 @@ func TestAControllerThatIsSlowToDescribeItsCellIsNotCalledALostMajority(t *testi
 		}
 	})
 }
+
+// A node that is short of CPU is slow to answer anything.
+func TestAControllerThatMissesOneQuestionAboutItsMajorityIsAskedAgain(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(3)
+		for at := time.Duration(0); at < 2500*time.Millisecond; at += 100 * time.Millisecond {
+			question := "controller/status"
+			if at > 1500*time.Millisecond {
+				question = "controller/majority"
+			}
+			defer time.AfterFunc(at, func() { f.unanswered.Store(&question) }).Stop()
+		}
+		time.Sleep(time.Millisecond)
+		defer time.AfterFunc(2500*time.Millisecond, func() { f.unanswered.Store(nil) }).Stop()
+		status, err := f.admin(f.nodes[1]).Status(t.Context())
+		f.must(err)
+		if !status.HasQuorum() || len(status.Problems) != 1 || status.Problems[0].Code != "controller_busy" {
+			t.Errorf("status is %+v", status)
+		}
+	})
+}

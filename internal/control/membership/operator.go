@@ -37,8 +37,10 @@ func (m *Member) Status(ctx context.Context) (status adminapi.Status, _ error) {
 	return guess.Status(time.Now(), false), nil
 }
 
+// controllerHasMajority gives the controller longer than it had for the status, since a node that is short of CPU is slow to
+// answer anything. It asks again only if the nodes still name a controller.
 func (m *Member) controllerHasMajority(ctx context.Context) bool {
-	return m.callController(ctx, greetTimeout, m.whereIsController(), "majority", nil, nil) == nil
+	return m.askController(ctx, patience{attempt: guessTimeout, search: briefly.search}, "majority", nil, nil) == nil
 }
 
 func (m *Member) ranges(ctx context.Context, _ none) (ranges []adminapi.RangeStatus, _ error) {
@@ -53,6 +55,8 @@ func (m *Member) patienceForEveryRange() patience {
 	const perRange = 20 * time.Microsecond
 	return patience{attempt: briefly.attempt + time.Duration(len(m.Map().Ranges))*perRange, search: briefly.search}
 }
+
+const guessTimeout = 3 * greetTimeout
 
 // guess does without a controller, by asking the nodes themselves. Those that do
 // not answer in time are shown as suspect. Callers at the same time share the answers.
@@ -69,7 +73,7 @@ func (m *Member) guess(ctx context.Context) *controller.Core {
 }
 
 func (m *Member) askEveryNode(ctx context.Context) []controller.Report {
-	ctx, cancel := context.WithTimeout(ctx, 3*greetTimeout)
+	ctx, cancel := context.WithTimeout(ctx, guessTimeout)
 	defer cancel()
 	current := m.Map()
 	addrs := []string{m.cfg.Addr}
