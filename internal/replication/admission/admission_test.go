@@ -339,6 +339,25 @@ func TestHeldCartsAreFinishedAheadOfNewOnes(t *testing.T) {
 	}
 }
 
+func TestAReplayIntoAnAdoptedRangeBeginsAtFullSpeedAndGivesWayToOwnTraffic(t *testing.T) {
+	const size, perSecond = 256 << 10, 100
+	replay := &flow{rate: perSecond, urgent: true, written: size, cmd: kv.Command{Ops: []kv.Op{{Kind: kv.Put, Value: make([]byte, size)}}}}
+	m, own := newModel(), &flow{rate: capacity / 2}
+	m.add(Own, own)
+	m.run(time.Second)
+	m.gate.Adopt()
+	m.add(Adopted, replay)
+	if m.run(time.Second); len(replay.delays) < perSecond*9/10 {
+		t.Errorf("%d writes were served in the first second", len(replay.delays))
+	}
+
+	own.rate = 3 * capacity
+	m.run(3 * time.Second)
+	if m.run(time.Second); len(replay.delays) == 0 || len(replay.delays) > perSecond/10 {
+		t.Errorf("with nothing spare, %d were served", len(replay.delays))
+	}
+}
+
 func TestAdoptedTrafficComesInSlowlyAndTakesOnlyWhatIsLeft(t *testing.T) {
 	m, own, adopted := newModel(), &flow{rate: capacity * 2 / 3}, &flow{rate: capacity / 5}
 	m.add(Own, own)

@@ -214,13 +214,10 @@ func (g *Gate) Refused() uint64 { return g.total }
 func (g *Gate) thronged() bool { return max(g.queued, g.turnedAway) > crowd }
 
 func (g *Gate) valveOf(class Class) *valve {
-	switch class {
-	case Adopted:
+	if class == Adopted {
 		return &g.adopted
-	case Standby:
-		return &g.standby
 	}
-	return nil
+	return &g.standby
 }
 
 func (g *Gate) noteRefusals(class Class, n int) {

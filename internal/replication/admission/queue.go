@@ -80,12 +80,14 @@ type Queue[T any] struct {
 	shedUntil   [lanes]time.Duration
 	shedder     *shedder // Nil unless it is standing.
 	restUntil   time.Duration
+
+	urgentBytes int // Of the fleet's own requests that have been taken since the last Spend.
 }
 
 // A tally is what a queue has done, from one of the Gate's reviews to the next.
 type tally struct {
 	until   time.Duration
-	spent   Cost
+	spent   [Standby + 1]Cost // By the class whose valve it has passed.
 	serving [lanes]int
 	served  [lanes]int // Lately, for each review.
 
@@ -182,6 +184,9 @@ func (q *Queue[T]) Pop() (request T, ok bool) {
 		w := q.take(l)
 		if q.gate.now < w.deadline {
 			q.tally.serving[l]++
+			if l == internal {
+				q.urgentBytes += int(w.size)
+			}
 			q.habit.served++
 			q.watch.served = true
 			return w.request, true
@@ -292,7 +297,7 @@ func (q *Queue[T]) closeTally() {
 	if f := &q.gate.flood; q.Class == Own && q.standing() {
 		*f = flood{max(f.offered, t.offered), max(f.served, served)}
 	}
-	if t.until, t.spent, t.serving = q.gate.next, 0, [lanes]int{}; q.shedder != nil {
+	if t.until, t.spent, t.serving = q.gate.next, [Standby + 1]Cost{}, [lanes]int{}; q.shedder != nil {
 		q.markHot()
 	}
 }
@@ -319,19 +324,32 @@ func (q *Queue[T]) delay() (longest time.Duration) {
 }
 
 // Spend accounts for a batch that has been taken, and may make the range rest.
+//
+// What the fleet itself writes to an adopted range, such as a shard's replay, gives way as a stream does. It is no flood that
+// must be let in slowly, and the range's clients may be waiting for it to end.
 func (q *Queue[T]) Spend(requests, written int, strain Strain) {
+	urgent := min(q.urgentBytes, written)
+	q.urgentBytes = 0
 	if q.Class == System {
 		return
 	}
 	rest := strain.pause(written)
-	if v := q.gate.valveOf(q.Class); v != nil {
-		cost := CostOf(requests, written)
-		q.tally.spent += cost
-		v.busiest = max(v.busiest, q.tally.spent)
-		rest = max(rest, time.Duration(cost/v.rate*Cost(time.Second)))
+	switch q.Class {
+	case Adopted:
+		rest = max(rest, q.pass(Adopted, CostOf(requests, written-urgent)), q.pass(Standby, CostOf(0, urgent)))
+	case Standby:
+		rest = max(rest, q.pass(Standby, CostOf(requests, written)))
 	}
 	// A range that was woken late, or was idle, may make up a little of the time.
 	q.restUntil = max(q.restUntil, q.gate.now-target) + min(rest, maxRest)
+}
+
+// pass returns how long some work takes to pass the valve of a class.
+func (q *Queue[T]) pass(class Class, cost Cost) time.Duration {
+	v := q.gate.valveOf(class)
+	q.tally.spent[class] += cost
+	v.busiest = max(v.busiest, q.tally.spent[class])
+	return time.Duration(cost / v.rate * Cost(time.Second))
 }
 
 // RestsUntil returns the earliest time for the next batch.
