@@ -187,13 +187,6 @@ func (c *Client) Table(name string) *Table {
 	return &Table{name: name, router: c.router}
 }
 
-// Now returns the time by which keys expire, as the last node that the client connected to stated it. Until one has, it
-// returns the time of [Config.Now].
-func (t *Table) Now() time.Time {
-	clock := t.router.ids.clock
-	return time.UnixMicro(int64(clock.date(clock.lastStated.Load())))
-}
-
 // NewRequestID returns an ID for [RequestID], for a caller that wants to store
 // it before the write is sent. The ID carries its age: a retry within 10
 // minutes gets the first answer, and a later one is never applied again.

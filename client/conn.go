@@ -79,7 +79,6 @@ func (c *conn) run(ctx context.Context, n *node, dial wire.DialFunc, hello wire.
 	}
 	if c.statedTime = dialed.stated; dialed.stated.cellTime != 0 {
 		n.stated.Store(new(dialed.stated))
-		r.ids.clock.lastStated.Store(new(dialed.stated))
 	}
 	c.roundTrip.Store(int64(dialed.took))
 	c.noteHeard()

@@ -43,8 +43,6 @@ type idClock struct {
 	// cell has shown that the wall clock is right.
 	forCallers atomic.Pointer[clockCorrection]
 
-	lastStated atomic.Pointer[clockCorrection] // By any node, in its welcome.
-
 	mu          sync.Mutex // It guards the rest, and all changes to corrections.
 	confirmedBy *cellState // The last cell that agreed with the wall clock.
 	confirmedAt time.Time

@@ -149,6 +149,11 @@ func IfValue(value []byte) Option {
 // IfNoFeed holds if the table has no change feed, so that nobody can tell whether several writes were joined into one.
 func IfNoFeed() Option { return Option{kind: optionCondition, test: kv.IfNoFeed} }
 
+// IfBefore holds until a time has come at the key's home, whatever the key holds. So a key that is put [Until] then would be live.
+func IfBefore(t time.Time) Option {
+	return Option{kind: optionCondition, test: kv.IfBefore, number: int64(max(kv.TimestampOf(t), 1))}
+}
+
 // IfUnchanged is the condition that a key has not been written or deleted, nor has
 // expired, since [Watch] found it so. For a missing key it can fail needlessly: after
 // an election, or rarely, when another key of the range is deleted.

@@ -41,16 +41,11 @@ func (t Transfer) Import(ctx context.Context, rows iter.Seq2[rowfile.Row, error]
 }
 
 func (im *importer) send(rows iter.Seq2[rowfile.Row, error]) error {
-	knowsTime := false
 	turn, sent := max(im.Rate/turnsPerSecond, 1), 0
 	pace := rate.NewLimiter(rate.Limit(im.Rate), 4*turn)
 	for row, err := range rows {
 		if err == nil && sent%turn == 0 {
 			err = pace.WaitN(im.ctx, turn)
-		}
-		if err == nil && !row.Expires.IsZero() && !knowsTime { // The client learns the fleet's time as it connects.
-			knowsTime = true
-			_, _ = im.Table.Get(im.ctx, row.Key) // The write reports any failure, with its line.
 		}
 		if err == nil {
 			err = im.window.enter(row)
@@ -70,21 +65,18 @@ func (im *importer) send(rows iter.Seq2[rowfile.Row, error]) error {
 
 // put writes a row that has entered the window.
 func (im *importer) put(row rowfile.Row) {
-	began, condition := time.Now(), im.condition
-
-	// A row that has expired must not remove a live key. It is still sent, since its home may be a little behind.
-	looksExpired := !row.Expires.IsZero() && !row.Expires.After(im.Table.Now())
-	if looksExpired {
-		condition = client.IfAbsent()
+	began := time.Now()
+	ops := []client.Op{client.Put(row.Key, row.Value, client.AllowEmpty(), client.Until(row.Expires), im.condition)}
+	if !row.Expires.IsZero() { // A row that has expired must not remove a live key, and only the key's home can tell.
+		ops = slices.Insert(ops, 0, client.Check(row.Key, client.IfBefore(row.Expires)))
 	}
-	op := client.Put(row.Key, row.Value, client.AllowEmpty(), client.Until(row.Expires), condition)
-	im.Table.Start(im.ctx, []client.Op{op}, im.options, func(result client.Result, err error) {
-		keyExists := errors.Is(err, client.ErrConditionFailed)
-		if looksExpired && (keyExists || err == nil && row.Expires.UnixMicro() <= int64(result.Version)) {
+	im.Table.Start(im.ctx, ops, im.options, func(result client.Result, err error) {
+		unmet := errors.Is(err, client.ErrConditionFailed)
+		if unmet && result.FailedOp < len(ops)-1 {
 			im.Counts.Expired.Add(1)
 		} else if err == nil {
 			im.Counts.Copied.Add(1)
-		} else if keyExists {
+		} else if unmet {
 			im.Counts.Kept.Add(1)
 		} else if after, ok := retryAfter(err); ok && im.window.mayRetry() {
 			time.AfterFunc(after, func() { im.put(row) })

@@ -235,6 +235,9 @@ func (d *actorLoop) LeasedRanges(done func([]fleet.LeasedRange)) {
 }
 
 func (d *actorLoop) JudgeTime(round celltime.Round) {
+	for i := range round.Answers {
+		round.Answers[i].Steady = round.Answers[i].Steady && !d.process.machine.site.unwitnessed
+	}
 	d.process.post(func() { d.process.host.JudgeTime(round) })
 }
 

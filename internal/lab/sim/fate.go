@@ -278,7 +278,8 @@ func (f *fate) stepClocks(s *site) {
 	skew := pick[time.Duration](f.dice, -1, 1) * f.around(50*ms, time.Minute)
 	for _, m := range pick(f.dice, s.machines, []*machine{s.anyMachine()}) {
 		m.stepClock(skew)
-		f.eventually(func() { m.stepClock(0) })
+		s.unwitnessed = skew < 0 && skew%2 == 0 // So half of a cell's steps back move its time.
+		f.eventually(func() { m.stepClock(0); s.unwitnessed = false })
 	}
 }
 

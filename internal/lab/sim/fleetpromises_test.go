@@ -33,7 +33,7 @@ func TestStoryARetryGetsItsFirstAnswerAfterAMoveAndAPromotion(t *testing.T) {
 
 func TestStoryVersionsRiseThoughTheNewHomesClocksAreBehind(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
-		sc.standby.each(func(m *machine) { m.stepClock(-45 * time.Second) })
+		sc.standby.misleadOperator(-45*time.Second, 4*time.Second)
 		before := sc.serve(sc.write())
 		sc.failOver(sc.home, anyLoss)
 		after := sc.serve(sc.write())
@@ -76,13 +76,13 @@ func TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 		sc.part(sc.home, sc.standby)
 		cutAt := sc.now
 		for _, skew := range []time.Duration{0, -30 * time.Second, 30 * time.Second} {
-			sc.standby.each(func(m *machine) { m.stepClock(skew) })
-			sc.home.each(func(m *machine) { m.stepClock(-skew) })
+			sc.standby.setTimeBack(-skew)
+			sc.home.setTimeBack(skew)
 			sc.wait(2 * time.Second)
 			dead := sc.now - cutAt
 			sc.must(sc.serve(sc.read(true)).Lag >= dead && sc.serve(sc.write()).Lag >= dead, "a lag was below %v", dead)
 		}
-		sc.standby.each(func(m *machine) { m.stepClock(-time.Minute) })
+		sc.standby.setTimeBack(time.Minute)
 		powerCycle(sc.standby)
 		sc.wait(5 * time.Second)
 		report, err := ask[fleet.Report](sc.standby, fleet.MethodPoll, nil)

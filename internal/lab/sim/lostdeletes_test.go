@@ -29,7 +29,7 @@ func TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore(t *testing.
 		l.routes.cut(l.routes.bothWays(home, standby))
 		goBack()
 		back := pick(l.dice, 0, 20*time.Second, time.Minute, 10*time.Minute, 10*time.Minute)
-		home.each(func(m *machine) { m.stepClock(-back) })
+		home.setTimeBack(back)
 		l.wait(8 * time.Second)
 		disturb := func(round int) {
 			for i := range pick(l.dice, 0, 3, 30) {

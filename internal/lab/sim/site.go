@@ -28,6 +28,8 @@ type site struct {
 	unguided        bool     // The controllers' orders are lost, so that only a script gives any.
 	unadvised       bool     // The orders that let a replica shed keys are lost. No script gives those.
 
+	unwitnessed bool // No other cell vouches for its time to this one. See setTimeBack.
+
 	hasReplacements bool // A running machine has been replaced.
 	lostHistory     bool // A story has taken most of some range's disks.
 

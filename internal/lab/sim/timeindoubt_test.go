@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // misleadOperator steps all of a cell's clocks ahead, and has an operator accept them. It returns after a wait.
@@ -22,6 +23,12 @@ func (s *site) misleadOperator(skew, wait time.Duration) {
 			s.failf("the cell time of %v is %v ahead, not %v", m, lead, skew)
 		}
 	})
+}
+
+// setTimeBack steps all of a cell's clocks back, and has its time follow them, as it does if no other cell can refute them.
+func (s *site) setTimeBack(by time.Duration) {
+	s.unwitnessed = by > 0
+	s.each(func(m *machine) { m.stepClock(-by) })
 }
 
 func TestStoryALoneCellExpiresNothingByAStepUntilItIsAccepted(t *testing.T) {
@@ -195,4 +202,93 @@ func TestStoryAFleetCountsALongPowerCutWithNoOperator(t *testing.T) {
 		}
 		l.must(!l.readEventually("hold"), "the key has outlived its ttl")
 	})
+}
+
+// The clocks of the cell that dates a key are behind, and are put right soon after.
+func TestStoryACellWhoseClocksAreBehindDatesNothingEarly(t *testing.T) {
+	for _, behind := range []time.Duration{45 * time.Second, time.Hour} {
+		for _, when := range []string{"it starts", "it takes over"} {
+			t.Run(behind.String()+" as "+when, func(t *testing.T) {
+				tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+					l.victim = home
+					l.placeAndWait("1")
+					wrong := standby
+					if when == "it starts" {
+						wrong = home
+						home.each((*machine).cutPower)
+						l.wait(30 * time.Second)
+					}
+					wrong.each(func(m *machine) { m.stepClock(-behind) })
+					if when == "it starts" {
+						home.each((*machine).start)
+					} else {
+						l.wait(voteLifetime)
+						l.drain(home)
+					}
+					l.mustRun(l.watched().Home, "hold", kv.Op{Kind: kv.Put, Value: []byte("1"), TTL: 25 * time.Second})
+					wrong.each(func(m *machine) { m.stepClock(0) })
+					l.wait(2 * voteLifetime)
+					l.must(l.readEventually("hold"), "the key has expired early")
+					l.wait(15 * time.Second)
+					l.must(!l.readEventually("hold"), "the key has outlived its ttl")
+				})
+			})
+		}
+	}
+}
+
+// The caller's own clock is wrong too, as a gateway's is until its cell has heard the others.
+func TestStoryAHoldLastsThoughEveryClockNearItIsBehind(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		held := sh.newID()
+		held.Born = held.Born.Add(-10 * time.Minute)
+		sh.cell.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+		sh.wait(voteLifetime)
+		sh.gives("")(sh.inv.Hold(lateDriver{sh.driver(), 10 * time.Minute}, held, mugs(5), 30*time.Second))
+		sh.cell.each(func(m *machine) { m.stepClock(0) })
+		sh.wait(20 * time.Second)
+		sh.mustBe(inventory.Held, held)
+		sh.wait(15 * time.Second)
+		sh.mustBe(inventory.Expired, held)
+	})
+}
+
+// A lateDriver's wall clock is behind.
+type lateDriver struct {
+	shopDriver
+	behind time.Duration
+}
+
+func (d lateDriver) Wall() kv.Timestamp { return d.shopDriver.Wall().Add(-d.behind) }
+
+func TestStoryACutOffIsATrueDateAfterACellHasStartedAhead(t *testing.T) {
+	for _, lag := range []string{"known", "unknown"} {
+		t.Run("with a lag that is "+lag, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				home.each((*machine).cutPower)
+				cut := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				home.each(func(m *machine) { m.stepClock(40 * time.Second); m.start() })
+				l.wait(5 * time.Second)
+				l.routes.mend(cut)
+				l.wait(5 * time.Second)
+				home.each(func(m *machine) { m.stepClock(0) })
+				l.placeAndWait("1")
+				l.wait(5 * time.Second)
+				home.each((*machine).cutPower)
+				died := l.trueDate()
+				if lag == "unknown" {
+					powerCycle(standby)
+					powerCycle(l.directory)
+				}
+				l.wait(time.Minute) // The home's versions are now in the past too.
+				f, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true})
+				l.must(err == nil && len(f.Streams) > 0 && (f.Streams[0].Lag == nil) == (lag == "unknown"), "the failover gave %+v: %v", f, err)
+				for _, stream := range f.Streams {
+					early := died.Sub(kv.TimestampOf(stream.CutOff))
+					l.must(early >= -kv.TimeTolerance && early < 15*time.Second, "the cut-off is %v before the home died", early)
+				}
+			})
+		})
+	}
 }

@@ -83,7 +83,7 @@ func TestStoryAHomeRestoredToWhenItHadNoStandbyTakesNoDeletes(t *testing.T) {
 
 				goBack()
 				if meanwhile == "the clocks go back too" {
-					home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+					home.setTimeBack(10 * time.Minute)
 				}
 				l.mustStayClosed(restored)
 				home.each(restart)
@@ -206,7 +206,7 @@ func (l *orderLog) failOverAfterRestore(home, standby *site, hadStandby bool, cl
 		})
 	}
 	goBack()
-	home.each(func(m *machine) { m.stepClock(-clocksBack) })
+	home.setTimeBack(clocksBack)
 	l.mustStayClosed(restored)
 	l.failOverAtAnyLoss(home)
 	l.mustStayClosed(restored)
@@ -255,7 +255,7 @@ func TestStoryASalvageListsWhatAReopenedHomeWroteWithItsClocksBehindTheCutoff(t 
 		l.wait(time.Minute)
 		l.routes.cut(l.routes.bothWays(home, standby))
 		goBack()
-		home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+		home.setTimeBack(10 * time.Minute)
 		l.letCompare(home, standby)
 		l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
 		l.placeAlone(restored, "put")
@@ -330,7 +330,7 @@ func TestStoryARestoredHomeSendsNothingToAFormerStandby(t *testing.T) {
 		l.placeAndWait("later")
 		l.routes.cut(l.routes.bothWays(home, l.directory, l.site(span().Standby.Cell)))
 		goBack()
-		home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+		home.setTimeBack(10 * time.Minute)
 		between := l.routes.bothWays(home, former)
 		l.routes.drop(between)
 		l.routes.mend(between)

@@ -83,7 +83,7 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAndThenRepeated(t *testing.T) 
 				goBackAgain := home.prepareRestore()
 
 				undo()
-				home.each(func(m *machine) { m.stepClock(-clockStep) })
+				home.setTimeBack(clockStep)
 				l.routes.drop(l.routes.all)
 				l.routes.heal()
 				l.wait(10 * time.Second)
@@ -114,7 +114,7 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAfterManyElections(t *testing.
 				goForward := home.prepareRestore()
 
 				goBack()
-				home.each(func(m *machine) { m.stepClock(-time.Minute) })
+				home.setTimeBack(time.Minute)
 				l.letCompare(home, standby)
 				l.placeAlone(l.watched().Home, "3")
 				l.routes.drop(l.routes.all)
@@ -243,7 +243,7 @@ func TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccess
 		undo := home.prepareRestore()
 
 		goBack()
-		home.each(func(m *machine) { m.stepClock(-time.Minute) })
+		home.setTimeBack(time.Minute)
 		l.routes.drop(l.routes.all)
 		l.routes.heal()
 		l.routes.detained = nil

@@ -75,6 +75,16 @@ func (rs Readings) With(r Reading) Readings {
 	return rs[max(0, len(rs)-maxReadings):]
 }
 
+// LatestDate returns the cell time of the latest reading, or zero if none has one.
+func (rs Readings) LatestDate() (latest kv.Timestamp) {
+	for _, r := range rs {
+		if r.Zero != 0 {
+			latest = max(latest, kv.TimestampOf(time.UnixMilli(r.Zero)).Add(r.At))
+		}
+	}
+	return latest
+}
+
 // NearReadings were all taken within some time of each other, so they relate their clocks in both directions.
 type NearReadings struct {
 	Readings Readings      `json:"readings"`

@@ -34,12 +34,12 @@ func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Durat
 	case holdFor <= 0 || holdFor > MaxHold:
 		return Cart{}, failf(BadRequest, "a hold lasts for more than 0 and at most %v, not %v", MaxHold, holdFor)
 	}
-	hold := Record{State: Held, Lines: lines, Expires: d.Wall().Add(holdFor)}
-	return inv.begin(d).update(id, change{likelyNew: true, apply: func(old Record) (Record, error) {
+	term := &term{from: d.Wall(), length: holdFor}
+	return inv.begin(d).update(id, change{likelyNew: true, term: term, apply: func(old Record) (Record, error) {
 		if old.State == Placed && slices.Equal(old.Lines, lines) {
 			return old, nil
 		}
-		return hold, checkUnfinished(id, old)
+		return Record{State: Held, Lines: lines, Expires: term.from.Add(holdFor)}, checkUnfinished(id, old)
 	}})
 }
 

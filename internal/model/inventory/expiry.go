@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -15,6 +16,17 @@ const (
 	// expiryRead is how many carts one command reads. All could have become the largest orders since the scan.
 	expiryRead = kv.MaxCommandSize/MaxOrderSize - 4
 )
+
+// A term is the time of a hold. The caller's clock dates it, unless the shard finds that date too early.
+type term struct {
+	from   kv.Timestamp
+	length time.Duration
+}
+
+// isRecent fails if the term has lost more than wrong clocks may take from a ttl. A tighter bound would fail calls that are only slow.
+func (t term) isRecent(s Shard) kv.Op {
+	return kv.Op{Kind: kv.Check, Key: s.key(rowHorizon), If: kv.Condition{Test: kv.IfBefore, Version: t.from.Add(kv.TimeTolerance + t.length/10)}}
+}
 
 // A dueHold is one that is past its time.
 type dueHold struct {

@@ -20,6 +20,8 @@ type change struct {
 	takesHeld  bool // It is an order that gives no lines.
 	cancels    bool
 
+	term *term // Of a hold. It may change between attempts.
+
 	keys   []KeyOp // They commit with a write that makes or ends an order.
 	keyOps []kv.Op // The same, as they are sent.
 }
@@ -169,8 +171,9 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 	if old.State == Held {
 		ops = append(ops, kv.Op{Kind: kv.Delete, Key: u.shard.dueKey(u.id, old.Expires)})
 	}
+	termOp := -1
 	if next.State == Held {
-		ops = append(ops, kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
+		termOp, ops = len(ops), append(ops, u.term.isRecent(u.shard), kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
 	}
 	plainOp := -1
 	if u.finishes && !u.durable && !u.layout.NoStandby {
@@ -210,6 +213,9 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 		if u.old = &found; found.State != Held {
 			u.old = nil // It may have been archived, or canceled since it was sealed. And its shard may be durable.
 		}
+		return errChanged
+	case result.FailedOp == termOp:
+		u.term.from = result.Items[0].Version
 		return errChanged
 	case result.FailedOp == plainOp:
 		u.durable = true

@@ -88,12 +88,13 @@ const (
 	IfNoFeed      // Its table records no changes.
 	IfConfirmed   // It is missing, or no failover to a standby can drop its value.
 	IfReached     // Whatever it holds, the cell's time is known to have reached Version. A clock that may be ahead does not count.
+	IfBefore      // Whatever it holds, a key that expires at Version would be live. A failure gives only the time, as its item's Version.
 )
 
 // A Condition must hold for the whole command to take effect.
 type Condition struct {
 	Test    Test
-	Version Version // For IfVersion, IfAbsentSince, IfBelow and IfReached.
+	Version Version // For IfVersion, IfAbsentSince, IfBelow, IfReached and IfBefore.
 	Value   []byte  // For IfValue.
 }
 
@@ -246,7 +247,7 @@ func (c *Command) validate(maxKeySize int) error {
 
 func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfReached:
+	case !op.Kind.isForUsers() || op.If.Test > IfBefore:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")

@@ -103,15 +103,23 @@ func (d *draft) exposure(spans []fleet.Span, seen sighting) (lag time.Duration, 
 	cutOff, unknown := math.MaxInt64, false
 	for _, s := range spans {
 		st := seen.standing(s, *s.Standby)
-		behind, known, upTo := st.stream.Lag, true, st.stream.Watermark
+		behind, known, upTo, marks := st.stream.Lag, true, st.stream.Watermark, st.stream.Marks
 		switch {
 		case showsGap(seen, s): // It may lack any write, however old.
 			behind, known, upTo = 0, false, 0
 		case !st.Ready: // It may have nothing of this epoch.
-			behind, known = d.since(d.Notes[s.ID].Began)
-			upTo = s.Began
+			upTo, marks = s.Began, fleet.Readings{d.Notes[s.ID].Began}
+			behind, known = d.since(marks...)
 		case behind == kv.LagUnknown:
-			behind, known = d.since(st.stream.Marks...)
+			behind, known = d.since(marks...)
+		}
+		copied := marks.LatestDate()
+		if known {
+			copied = max(copied, d.wall.Add(seen.at-d.now-behind))
+		}
+		// A range's clock never goes back, so it stays ahead of the date if its cell's time ever was.
+		if copied = min(cmp.Or(copied, d.wall), d.wall); upTo.Sub(copied) > kv.TimeTolerance {
+			upTo = copied
 		}
 		lag, cutOff, unknown = max(lag, behind), min(cutOff, upTo), unknown || !known
 	}

@@ -13,7 +13,10 @@ import (
 // such a step off, and runs on by the monotonic clock, until a peer, another cell or an operator confirms the later time.
 // The step may be true, as after a freeze of the whole cell, so meanwhile the time is in doubt: it is the cell time or
 // up to Doubt later. If nothing settles that, a small step is followed once drift could have gained as much. No ttl is set
-// meanwhile, so no key loses more than drift could take from it. A step back expires nothing, and is followed at once.
+// meanwhile, so no key loses more than drift could take from it.
+//
+// A step back expires nothing, but what is dated after it ends early once the clocks are put right. So a cell whose time other
+// cells have agreed with holds that off too, until it has asked them. Any other cell follows it at once.
 //
 // Nobody watches an outage either. A cell that starts must take its clocks' word, but in a fleet its time is Unconfirmed,
 // and its ranges expire nothing by it, until other cells have been asked. See witnesses.go, and
@@ -47,11 +50,13 @@ type trust struct {
 	steppedAt time.Duration
 	highest   kv.Timestamp
 
+	steppedBack time.Duration // How far it has lately followed its clocks back. It shrinks in the same way.
+
 	held    kv.Timestamp  // That of a majority of the clocks, if it is being held off.
 	verdict verdict       // On the held time.
 	drifted time.Duration // What drift could have gained while that was unsettled.
 
-	fleet    kv.Timestamp // That of the other cells, if they agree on one that is over maxBehind later than this node's.
+	fleet    kv.Timestamp // That of the other cells, if they agree on a later one that this node dare not take.
 	disputed bool         // The time is Unconfirmed because the other cells that answer could not settle it.
 }
 
@@ -159,7 +164,7 @@ func (t *trust) noteOwn(origin kv.Timestamp) {
 // forgiveDrift takes off the steps what drift can explain.
 func (t *trust) forgiveDrift(mono time.Duration) {
 	drift := maxDrift(mono - t.steppedAt)
-	t.stepped = max(0, t.stepped-drift)
+	t.stepped, t.steppedBack = max(0, t.stepped-drift), max(0, t.steppedBack-drift)
 	if t.verdict == unsettled {
 		t.drifted = min(t.drifted+drift, maxDriftedStep)
 	}
@@ -187,10 +192,11 @@ func (c *Clock) noteMove(before kv.Timestamp) {
 	c.publishTrust()
 }
 
-// followMajority moves the cell time to where a majority of the clocks demand, unless that is too far ahead.
+// followMajority moves the cell time to where a majority of the clocks demand, unless that is too far.
 func (c *Clock) followMajority(target kv.Timestamp) {
 	t := &c.trust
-	if c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep-t.stepped+t.drifted+c.tolerance() {
+	if c.mayFollow(target) {
+		t.steppedBack = min(max(0, t.steppedBack+c.currentOrigin().Sub(target)), MaxStep)
 		t.hold(0, unasked)
 		c.setOrigin(target)
 		return
@@ -212,6 +218,17 @@ func (c *Clock) followMajority(target kv.Timestamp) {
 	c.publishTrust()
 }
 
+func (c *Clock) mayFollow(target kv.Timestamp) bool {
+	t := &c.trust
+	if back := c.currentOrigin().Sub(target); back > 0 {
+		return c.standing() != Witnessed || back <= MaxStep-t.steppedBack+c.tolerance()
+	}
+	return c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep-t.stepped+t.drifted+c.tolerance()
+}
+
+// holdsStepBack reports whether most of the cell's clocks are behind its time.
+func (c *Clock) holdsStepBack() bool { return c.trust.held != 0 && c.trust.held < c.currentOrigin() }
+
 // notePeerStanding takes what a peer knows of its own cell time, whose origin is among those given.
 func (c *Clock) notePeerStanding(standing Standing, origins interval) {
 	if standing == Unconfirmed {
@@ -223,6 +240,9 @@ func (c *Clock) notePeerStanding(standing Standing, origins interval) {
 	}
 	if c.standing() == Unconfirmed && !origins.allows(c.currentOrigin()) {
 		c.setOrigin(origins.earliest)
+	}
+	if standing == Witnessed && c.holdsStepBack() && origins.allows(c.trust.held) && !origins.allows(c.currentOrigin()) {
+		c.setOrigin(c.trust.held) // An operator has accepted the clocks there.
 	}
 	if standing > c.standing() && origins.allows(c.currentOrigin()) {
 		c.setStanding(standing)

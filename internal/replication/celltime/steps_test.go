@@ -186,7 +186,11 @@ func TestOtherCellsSettleTheTimeOfACellThatStarts(t *testing.T) {
 		"ahead, and so is another":             {skew: day, witnesses: []witness{{skew: day}, steady}},
 		"ahead, with one, of one in doubt":     {skew: day, witnesses: []witness{{skew: day}, {holding: true}}, doubt: day},
 		"ahead of the only other":              {skew: day, witnesses: []witness{right}, unconfirmed: true, time: day},
-		"behind a running cell":                {skew: -day, witnesses: []witness{steady}, time: -day, doubt: day},
+		"behind a running cell":                {skew: -day, witnesses: []witness{steady}},
+		"a little behind a running cell":       {skew: -5 * time.Second, witnesses: []witness{steady}},
+		"behind two, beside a silent one":      {skew: -day, witnesses: []witness{{silent: true}, steady, steady}},
+		"behind one, beside a silent one":      {skew: -day, witnesses: []witness{{silent: true}, steady}, time: -day, doubt: day},
+		"a little behind two that start":       {skew: -5 * time.Second, witnesses: []witness{right, right}, time: -5 * time.Second, doubt: 5 * time.Second},
 		"the only other is ahead":              {witnesses: []witness{{skew: day}}},
 		"the only other is plainly behind":     {witnesses: []witness{{skew: -day}}},
 		"ahead, with one, of another":          {skew: day, witnesses: []witness{{skew: day}, right}, unconfirmed: true, time: day},
@@ -252,4 +256,50 @@ func TestOtherCellsSettleAStep(t *testing.T) {
 			n.expectDoubt(c.doubt)
 		})
 	}
+}
+
+func witnessedAndSteppedBack(t *testing.T, step time.Duration) *network {
+	n := startInFleet(t, 0)
+	n.judge(n.nodes[0], witness{})
+	n.run(time.Second)
+	n.stepAll(-step)
+	return n
+}
+
+func TestOtherCellsSettleAStepBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnesses []witness
+		time      time.Duration
+	}{
+		"nobody answers":           {},
+		"it is false":              {witnesses: []witness{{steady: true}, {holding: true}}},
+		"the others then started":  {witnesses: []witness{{}, {}}},
+		"this cell had been ahead": {witnesses: []witness{{skew: -day, steady: true}}, time: -day},
+		"all have stepped":         {witnesses: []witness{{holding: true}, {holding: true}}, time: -day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := witnessedAndSteppedBack(t, day)
+			for _, each := range n.nodes {
+				n.judge(each, c.witnesses...)
+			}
+			n.start(n.nodes[1])
+			n.run(5 * time.Second)
+			n.expect(c.time, 10*ms)
+		})
+	}
+}
+
+func TestSmallStepsBackCountTogether(t *testing.T) {
+	n := witnessedAndSteppedBack(t, 0)
+	for steps := range time.Duration(20) {
+		n.stepAll(-(steps + 1) * 1500 * ms)
+	}
+	n.expect(-1500*ms, 0)
+}
+
+func TestAnOperatorsWordAtOneNodeMovesItsCellBack(t *testing.T) {
+	n := witnessedAndSteppedBack(t, day)
+	n.nodes[1].Accept()
+	n.run(time.Second)
+	n.expect(-day, 0)
 }

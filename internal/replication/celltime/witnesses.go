@@ -14,9 +14,6 @@ import (
 // startPatience is how long a node that starts waits for silent cells before it reports that as a dispute.
 const startPatience = 30 * time.Second
 
-// maxBehind is how far a cell may be behind the others and still set ttls. It must go on taking orders after a failover.
-const maxBehind = time.Minute
-
 // A Testimony is the time of another cell, or of the directory.
 type Testimony struct {
 	Time kv.Timestamp `json:"time"`
@@ -63,6 +60,9 @@ func (c *Clock) Judge(round Round) {
 	if len(round.Answers) == 0 || !c.WantsWitnesses() {
 		return
 	}
+	if c.holdsStepBack() && c.judgeStepBack(round.Answers) {
+		return
+	}
 	own, t := c.currentOrigin(), &c.trust
 	answers := slices.DeleteFunc(slices.Clone(round.Answers), func(w Testimony) bool {
 		return !w.Steady && !w.origins().allows(own) && w.isBefore(t.stored) // This cell has been past it.
@@ -96,11 +96,9 @@ func (c *Clock) Judge(round Round) {
 	case t.held != 0 && backed.steady > 0: // Nothing else corrects a time that its own clocks dispute.
 		c.setOrigin(best)
 		t.standing, verdict = Witnessed, refuted
-	case best > own:
-		if t.standing = Accepted; best.Sub(own) > maxBehind {
-			t.fleet = best
-		}
-	case t.standing == Unconfirmed:
+	case best > own && (backed.steady == 0 || backed.steady == 1 && !round.Complete): // To take it would expire keys for good.
+		t.standing, t.fleet = Accepted, best
+	case best > own || t.standing == Unconfirmed:
 		c.agreed.Store(true)
 		c.setOrigin(best)
 		t.standing, t.held = Witnessed, own
@@ -112,6 +110,25 @@ func (c *Clock) Judge(round Round) {
 		t.hold(t.held, verdict)
 	}
 	c.publishTrust()
+}
+
+// judgeStepBack keeps the node's time if more of the other cells' clocks agree with it than with this cell's, and reports
+// that it has. Otherwise the node follows its clocks. So a fleet that was ahead goes back once all its clocks are put right.
+func (c *Clock) judgeStepBack(answers []Testimony) (kept bool) {
+	backingByClocks := func(origin kv.Timestamp) (b backing) {
+		for _, w := range answers {
+			if w.origins().allows(origin) && w.Steady {
+				b.steady++
+			} else if w.origins().allows(origin) && !w.Watched {
+				b.cells++
+			}
+		}
+		return b
+	}
+	if kept = backingByClocks(c.currentOrigin()).compare(backingByClocks(c.trust.held)) > 0; !kept {
+		c.setOrigin(c.trust.held)
+	}
+	return kept
 }
 
 // bestBacked returns the origin that has the most backing, unless a different one has as much. A witness stands for this

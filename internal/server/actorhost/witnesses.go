@@ -68,20 +68,20 @@ func (c *timeChecker) isEverybody(heard map[string]bool) bool {
 
 // ask waits long for answers that can settle the time, since a link may be saturated, and briefly for the rest, since a cell may be down.
 func (c *timeChecker) ask(t *actor.Task, witnesses []string) (round celltime.Round) {
-	heard, watched := map[string]bool{c.cell: true}, false
+	heard, settles := map[string]bool{c.cell: true}, false
 	asking := t.Go(func(t *actor.Task) {
 		actor.Each(t, witnesses, func(t *actor.Task, name string) {
 			sent := t.Now()
 			answer, err := actor.Call[celltime.Testimony](t, actor.CellLeader(name), methodTime, nil, fleet.LeaseTerm)
 			if err == nil {
 				answer.Sent, answer.Arrived = sent, t.Now()
-				heard[name], watched = true, watched || answer.Watched
+				heard[name], settles = true, settles || answer.Steady || answer.Watched && c.clock.IsUnconfirmed()
 				round = celltime.Round{Answers: append(round.Answers, answer), Complete: c.isEverybody(heard)}
 			}
 		})
 	})
 	defer asking.Stop()
-	t.Until(actor.Forever, func() bool { return asking.Ended() || watched || round.Complete })
+	t.Until(actor.Forever, func() bool { return asking.Ended() || settles || round.Complete })
 	t.Until(fleet.SlowRoundTrip, asking.Ended)
 	return round
 }

@@ -47,6 +47,9 @@ func (e *Evaluator) holds(c kv.Condition, found kv.Item) (bool, error) {
 	if c.Test == kv.IfReached {
 		return c.Version <= min(e.batch.Meta.Time, e.now.Wall), nil
 	}
+	if c.Test == kv.IfBefore {
+		return e.date() < c.Version, nil
+	}
 	return holds(c, found, &e.batch.Meta.Span), nil
 }
 

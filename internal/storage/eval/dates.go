@@ -22,6 +22,9 @@ func (e *Evaluator) leadOver(clock kv.Timestamp) kv.Timestamp {
 // lead returns how far the range's time is ahead of the cell time.
 func (e *Evaluator) lead() kv.Timestamp { return e.leadOver(e.now.Wall) }
 
+// date returns the range's time as clients count it.
+func (e *Evaluator) date() kv.Timestamp { return e.batch.Meta.Time - e.lead() }
+
 // shiftExpiry moves an expiry. Zero means never, so it is neither moved nor ever the result of a move.
 // A tombstone stays one.
 func shiftExpiry(expires, by kv.Timestamp) kv.Timestamp {

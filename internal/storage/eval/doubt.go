@@ -43,8 +43,11 @@ func (e *Evaluator) mayHaveExpired(expires kv.Timestamp) bool {
 }
 
 // dependsOnDoubt reports whether a command sets a ttl, or looks at a key that may have expired, while the time is in doubt.
-// A remote read goes by its home's time.
+// A remote read goes by its home's time. A time that is Unconfirmed may also be behind, by any amount.
 func (e *Evaluator) dependsOnDoubt(cmd *kv.Command, p keyspace.Position) (bool, error) {
+	if e.now.Unconfirmed && slices.ContainsFunc(cmd.Ops, func(op kv.Op) bool { return op.TTL != 0 }) {
+		return true, nil
+	}
 	if cmd.Remote || !e.isInDoubt() {
 		return false, nil
 	}

@@ -60,6 +60,17 @@ func TestARangeWhoseTimeIsInDoubtAnswersOnlyWhatBothTimesAgreeOn(t *testing.T) {
 	}
 }
 
+func TestARangeSetsNoTTLByATimeThatMayBeBehind(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	r.answer(command(put("other", "v")))
+	r.now.Unconfirmed = true
+	r.restart(0)
+	if results, _ := r.run(command(putFor("hold", "1", time.Hour))); results[0].Code != kv.NoLease {
+		t.Errorf("a put with a ttl got %+v", results[0])
+	}
+}
+
 func TestAQuietRangeThatIsElectedWhileItsClocksAreBehindExpiresNothingEarly(t *testing.T) {
 	r := newRig(t)
 	defer r.close()
