@@ -192,6 +192,74 @@ func TestARetryAfterARestoreIsAppliedOnce(t *testing.T) {
 	}
 }
 
+func TestAfterARestoreIntoAnEmptiedTableNoRetryClaimsAWriteThatItLacks(t *testing.T) {
+	t.Parallel()
+	sh, dir := smallFleet(t, "--cells=2"), t.TempDir()
+	sh.ok("table", "create", "small", "--spans=shared")
+	sh.ok("table", "create", "neighbor", "--spans=shared")
+	add := func(table, id string) reply {
+		return sh.run("add", "sold", "--by=1", "--table="+table, "--request-id="+id)
+	}
+	tables := []string{"default", "small"}
+	for _, table := range tables {
+		sh.insist("add", "sold", "--by=1", "--table="+table, "--request-id=before")
+	}
+	sh.ok("backup", "create", dir)
+	dated := kv.RequestID{Born: kv.TimestampOf(time.Now()), Session: 1}.String()
+	add("neighbor", "later").exits(0)
+	for _, table := range tables {
+		add(table, "later").exits(0)
+		add(table, dated).exits(0)
+		sh.ok("delete", "sold", "--table="+table)
+		sh.ok("backup", "restore", dir, "--table="+table).has(`{"kept": 0}`)
+	}
+	check := func() {
+		for _, table := range tables {
+			sh.insist("get", "sold", "--table="+table).has(`{"value": "1"}`)
+			add(table, "before").has(`{"value": 1}`).says("its first answer")
+			add(table, "later").fails(4, "request_id_too_old")
+			add(table, dated).fails(4, "request_id_too_old")
+		}
+		add("neighbor", "later").has(`{"value": 1}`).says("its first answer")
+	}
+	check()
+	for _, cell := range []string{"east-1", "west-1"} {
+		if sh.ok("locate", "sold").object()["home"] == cell {
+			sh.ok("cell", "drain", cell)
+			break
+		}
+	}
+	check()
+}
+
+func TestAResumedRestoreCountsTheKeysThatClientsWroteMeanwhile(t *testing.T) {
+	t.Parallel()
+	sh, dir := smallFleet(t), t.TempDir()
+	keys := []string{"a", "b", "c"}
+	for _, key := range keys {
+		sh.ok("put", key, "old")
+	}
+	sh.ok("backup", "create", dir)
+	for _, key := range keys {
+		sh.ok("delete", key)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	doomed := sh.tapped(func(s *eval.Step) {
+		if s.Verb == eval.Find {
+			interrupt()
+		}
+	})
+	first, err := backup.Plan(ctx, doomed, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+	if sh.must(err); first.Run(ctx) == nil {
+		t.Fatal("the first run was not interrupted")
+	}
+	sh.ok("put", "a", "new", "--request-id=meanwhile")
+	sh.ok("backup", "restore", dir).has(`{"resumed": true, "keys": 3, "kept": 1}`)
+	sh.ok("put", "a", "new", "--request-id=meanwhile").says("its first answer")
+	sh.ok("get", "a").has(`{"value": "new"}`)
+}
+
 func TestABrokenCutIsCaught(t *testing.T) {
 	t.Parallel()
 	defer fleettest.Room(t, 6)()

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -144,4 +145,43 @@ func TestAnotherCellRefutesAJumpOfACellsClocks(t *testing.T) {
 	sh.ok("dev", "clock", "east-1", "24h")
 	time.Sleep(3 * time.Second) // So that the nodes have seen the step.
 	sh.eventually("the key is served", func() bool { return sh.run("get", key).exit == 0 })
+}
+
+// An operator is misled into accepting one cell's clocks, which are a day ahead.
+func TestImportsAndBackupsGoByTheRightDateBesideACellThatIsAhead(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	keyIn := func(cell string) string {
+		key := "hold"
+		for sh.ok("locate", key).object()["home"] != cell {
+			key += "+"
+		}
+		sh.insist("put", key, "old")
+		return key
+	}
+	east, west := keyIn("east-1"), keyIn("west-1")
+	sh.insist("put", "{"+east+"}canary", "x", "--ttl=12h")
+	sh.ok("dev", "clock", "east-1", "24h")
+	sh.eventually("the cell has taken the time", func() bool {
+		sh.ok("node", "accept-time", "east-1-n1", "--clocks-are-right")
+		return sh.run("get", "{"+east+"}canary").exit == 1
+	})
+	rows := fmt.Sprintf("key,value,expires\n%s,new,%[3]s\n%[2]s,new,%[3]s", east, west, time.Now().Add(time.Hour).Format(time.RFC3339))
+	sh.withStdin(rows).ok("import", "-", "--format=csv").has(`{"rows": 1, "expired": 1}`)
+	sh.ok("get", east).has(`{"value": "old"}`)
+	sh.ok("get", west).has(`{"value": "new"}`)
+
+	sh.ok("dev", "heal")
+	sh.eventually("the cell is back at the true time", func() bool {
+		return sh.withStdin(rows).run("import", "-", "--format=csv").object()["rows"] == 2.0 && !strings.Contains(sh.text("status").stdout, "wall clock")
+	})
+	began := time.Now()
+	sh.expectRecent("the backup's cut", sh.ok("backup", "create", t.TempDir()).object()["cut"], began)
+	sh.eventually("both streams have a cut-off", func() bool {
+		streams := sh.ok("status").list("streams")
+		return len(streams) >= 2 && !slices.ContainsFunc(streams, func(s object) bool { return s["cut_off"] == nil })
+	})
+	for _, stream := range sh.ok("status").list("streams") {
+		sh.expectRecent("a stream's cut-off", stream["cut_off"], began.Add(-time.Hour))
+	}
 }

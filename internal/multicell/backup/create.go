@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -66,6 +67,9 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 		}
 		if !errors.Is(err, errOtherTables) && !hasCode(err, CodeCutLost) {
 			m.Cut, m.Tables, m.NewestID = c.at, c.tables, c.newestID
+			if c.ahead > kv.TimeTolerance {
+				m.Date = c.at.Add(-c.ahead)
+			}
 			return m, err
 		}
 		later, failure := call(ctx, f, MethodLayout, nil)

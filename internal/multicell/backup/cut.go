@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,6 +29,7 @@ type cut struct {
 	parts  []Part
 	backup uint64
 	at     kv.Timestamp
+	ahead  time.Duration // How far that is ahead of the date at which the ranges pass it.
 
 	newestID kv.Timestamp // See Manifest.NewestID. It is known once every range has passed the cut.
 }
@@ -35,18 +37,21 @@ type cut struct {
 // take gives every range the cut, before any of their clocks has reached it.
 func (c *cut) take(ctx context.Context) (err error) {
 	for lead := leastLead; lead <= patience; lead *= 2 {
-		began, clocks := time.Now(), make([]kv.Timestamp, len(c.parts))
-		err = c.visit(ctx, c.parts, eval.Step{Verb: eval.Look}, func(i int, r eval.Report) error {
-			clocks[i] = max(clocks[i], r.Clock)
+		began, latest := time.Now(), make([]eval.Report, len(c.parts))
+		err = c.visit(ctx, c.parts, eval.Step{Verb: eval.Look, Now: kv.TimestampOf(began)}, func(i int, r eval.Report) error {
+			if r.Clock > latest[i].Clock {
+				latest[i] = r
+			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
 		// A range whose clock is far behind is raised, or the backup would wait for it as long.
-		highest := slices.Max(clocks)
-		c.at = max(c.at+1, highest.Add(lead+min(2*time.Since(began), 4*lead)))
-		if err = c.mark(ctx, c.parts, highest); !hasCode(err, CodeCutLost) {
+		highest := slices.MaxFunc(latest, func(a, b eval.Report) int { return cmp.Compare(a.Clock, b.Clock) })
+		c.ahead = highest.Lead
+		c.at = max(c.at+1, highest.Clock.Add(lead+min(2*time.Since(began), 4*lead)))
+		if err = c.mark(ctx, c.parts, highest.Clock); !hasCode(err, CodeCutLost) {
 			return err
 		}
 	}

@@ -41,6 +41,8 @@ type loading struct {
 	// rows of an entry or none.
 	samples map[string][]eval.Keyed // By the table that stores them.
 	lost    bool                    // A sample is gone.
+
+	kept int64 // See Restore.Kept.
 }
 
 // loadAll returns once every row is in its present home, and in that home's standby if it can have one.
@@ -58,6 +60,9 @@ func (r *Restore) loadAll(ctx context.Context) error {
 	}
 	r.layout = layout
 	if r.destinations, err = r.destinationsIn(layout); err != nil {
+		return err
+	}
+	if err := r.disownIDs(ctx); err != nil {
 		return err
 	}
 	var files []*loading
@@ -93,6 +98,9 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		r.layout = layout
 		due = slices.DeleteFunc(slices.Clone(files), func(f *loading) bool { return !f.lost && layout.hasHomes(f.homes) })
 		if len(due) == 0 && layout.hasHomes(told) {
+			for _, f := range files {
+				r.Kept += f.kept
+			}
 			return nil
 		}
 		r.options.Notice("A span has changed its home or gone back, which may have dropped keys, so those are being loaded again.")
@@ -109,16 +117,10 @@ func (r *Restore) forgetDatedIDs(ctx context.Context) ([]Part, error) {
 		forget.At = 0 // No retry goes to the new name, and its group may be in use.
 	}
 	err := inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
-		for first := parts[i].Bounds.First; ; {
-			p, reply, err := r.stepAt(ctx, parts[i].Table, first, forget, nil)
-			if err != nil {
-				return err
-			}
-			if homes[i].noteHome(p); reply.Last >= parts[i].Bounds.Last {
-				return nil
-			}
-			first = reply.Last + 1
-		}
+		return r.pageThrough(ctx, parts[i], forget, func(home Part, _ eval.Report) error {
+			homes[i].noteHome(home)
+			return nil
+		})
 	})
 	var told []Part
 	for _, h := range homes {
@@ -182,6 +184,7 @@ func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eva
 			return err
 		}
 		f.noteHome(p)
+		f.kept += int64(reply.Differing)
 		first := 0
 		for _, end := range append(reply.Breaks, reply.Rows) {
 			f.noteSample(table, rows[first:end])
@@ -252,7 +255,7 @@ func (r *Restore) awaitStandbys(ctx context.Context, parts []Part) error {
 		return i >= 0 && r.layout.Tables[i].NoStandby
 	})
 	slow := time.AfterFunc(mentionStandbysAfter, func() {
-		r.options.Notice("The keys are loaded, and the restore is waiting for the standbys to have them.")
+		r.options.Notice("The restore is waiting for the standbys to have what it has written.")
 	})
 	defer slow.Stop()
 	return inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {

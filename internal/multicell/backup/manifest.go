@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -38,11 +39,14 @@ type Manifest struct {
 	// NewestID is the latest date of a request ID whose write the backup may have. Releases up to 8defe093 did not record it.
 	NewestID kv.Timestamp `json:"newest_id,omitempty"`
 
+	// Date is when the ranges passed the Cut, if their clocks were far ahead. A range's clock never goes back, though its cell's time may.
+	Date kv.Timestamp `json:"date,omitempty"`
+
 	hasOwnIDs bool // Known only while the backup is made.
 }
 
 // Time returns the cut, as the fleet's clocks had it.
-func (m *Manifest) Time() time.Time { return time.UnixMicro(int64(m.Cut)).UTC() }
+func (m *Manifest) Time() time.Time { return time.UnixMicro(int64(cmp.Or(m.Date, m.Cut))).UTC() }
 
 // Totals returns the keys, and the bytes that their files take.
 func (m *Manifest) Totals() (rows, size int64) {

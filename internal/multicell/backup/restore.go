@@ -21,6 +21,9 @@ type Restore struct {
 	Resumes  bool                 // An earlier try at it was interrupted.
 	Creates  []adminapi.TableSpec // The tables that the fleet lacks.
 
+	// Kept counts, after Run, the backup's keys that a client had given another value. They keep that.
+	Kept int64
+
 	fleet   Fleet
 	store   Store
 	options Options
@@ -96,11 +99,21 @@ func (r *Restore) checkPart(ctx context.Context, p Part, tables []string) error 
 	if len(tables) > 1 {
 		what += ", or another of the backup's shared tables,"
 	}
+	return r.pageThrough(ctx, p, look, func(_ Part, report eval.Report) error {
+		if report.HasRows {
+			return adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "%s already has keys", what).Advise("Restore into a new fleet, or restore one table under a new name with --table and --as.")
+		}
+		return nil
+	})
+}
+
+// pageThrough takes a step at every page of every range of a part, wherever its home is by then.
+func (r *Restore) pageThrough(ctx context.Context, p Part, s eval.Step, heard func(home Part, report eval.Report) error) error {
 	for at := (eval.Place{Position: p.Bounds.First}); ; {
-		look.Key = at.Key
-		_, reply, err := r.stepAt(ctx, p.Table, at.Position, look, nil)
-		if err == nil && reply.HasRows {
-			err = adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "%s already has keys", what).Advise("Restore into a new fleet, or restore one table under a new name with --table and --as.")
+		s.Key = at.Key
+		home, reply, err := r.stepAt(ctx, p.Table, at.Position, s, nil)
+		if err == nil {
+			err = heard(home, reply.Report)
 		}
 		switch {
 		case err != nil:

@@ -130,7 +130,11 @@ func (e *Evaluator) pullPage(f *Follower, p Pull, answer *Pulled) (deflated []by
 	}
 	e.pageReaders[p.Page.Reader] = pageReader{next: next, usedAt: e.now.Mono}
 	answer.Page = &PageExtent{From: from, Next: next}
-	page.Retries = slices.DeleteFunc(page.Retries, e.isExpiredRetry)
+	retries, err := e.withoutStaleRetries(page.Retries)
+	if err != nil {
+		return nil, err
+	}
+	page.Retries = retries
 	e.conversionFor(p.Now).apply(&page)
 	return Deflate(codec.AppendBytes(nil, AppendEffects(make([]byte, 0, contentsSize(&page)+maxHeaderSize), &page))), nil
 }

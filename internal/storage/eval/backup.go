@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -22,11 +23,11 @@ type Step struct {
 	Backup  uint64       `json:",omitempty"` // See Cut.
 	At      kv.Timestamp `json:",omitempty"`
 	AtLeast kv.Timestamp `json:",omitempty"` // Mark and Load first raise the range's clock to this.
-	Key     []byte       `json:",omitempty"` // Read and Look start at this key of the first position.
+	Key     []byte       `json:",omitempty"` // Read, Look and Disown start at this key of the first position.
 
 	OwnIDs bool `json:",omitempty"` // Read returns the records of callers' own IDs, in place of rows.
 
-	// SharedTables, in order, are the only tables whose rows count for Look. They are set if the range is of a group.
+	// SharedTables, in order, are the only tables whose rows count for Look, or whose own IDs for Disown. They are set if the range is of a group.
 	SharedTables []string `json:",omitempty"`
 
 	// Now is the time on the machine that takes the backup. See leadSeenByBoth.
@@ -46,13 +47,14 @@ type Fence struct {
 // A Verb says what a Step does.
 type Verb string
 
-// A backup takes the first five in order, and a restore the last four.
+// A backup takes the first five in order, and a restore the last five.
 const (
 	Look    Verb = "look" // Only report.
 	Mark    Verb = "mark"
 	Await   Verb = "await" // Only report whether the range has passed the cut, as Read does first.
 	Read    Verb = "read"
 	Release Verb = "release"
+	Disown  Verb = "disown"  // Answer that the outcome of any ID is unknown, if the range has its record by now.
 	Forget  Verb = "forget"  // Answer that the outcome of any dated ID up to At is unknown, unless the range has its record.
 	Load    Verb = "load"    // Store the rows that come with it, where their keys are absent.
 	Confirm Verb = "confirm" // Only report whether a failover would keep the range's writes up to At.
@@ -62,7 +64,7 @@ const (
 // Command returns the command that takes a step. Those that carry rows are batch work.
 func (s Step) Command(rows []byte) kv.Command {
 	cmd := Control{Step: &s}.Command(s.Bounds, rows)
-	cmd.Batch = s.Verb == Read || s.Verb == Load || s.Verb == Find
+	cmd.Batch = s.Verb == Read || s.Verb == Load || s.Verb == Find || s.Verb == Disown
 	return cmd
 }
 
@@ -86,18 +88,21 @@ type Report struct {
 	Verdict Verdict
 	Last    keyspace.Position // The step reached no further than this.
 	Clock   kv.Timestamp
-	Crowded bool `json:",omitempty"` // Clients or the standby are feeling the load.
+	Lead    time.Duration `json:",omitempty"` // Look: how far Clock is ahead of both the cell time and Step.Now.
+	Crowded bool          `json:",omitempty"` // Clients or the standby are feeling the load.
 
 	// Copied is the clock up to which the standby and any incoming copy have reported the range's writes, or zero.
 	Copied kv.Timestamp `json:",omitempty"`
 
 	NewestID kv.Timestamp `json:",omitempty"` // Await: no dated ID that the range has applied is later.
 
-	HasRows bool   `json:",omitempty"` // Look.
-	OwnIDs  bool   `json:",omitempty"` // Read: the range may have some.
-	Lacks   bool   `json:",omitempty"` // Find.
-	Rows    int    `json:",omitempty"` // How many Read returns, or Load or Find has dealt with.
-	Next    *Place `json:",omitempty"` // Read has more before Last, or Look has found no row before this.
+	HasRows   bool   `json:",omitempty"` // Look.
+	OwnIDs    bool   `json:",omitempty"` // Read: the range may have some.
+	HasIDs    bool   `json:",omitempty"` // Disown: the range may have records.
+	Differing int    `json:",omitempty"` // Load: the rows whose keys have another value, and keep it.
+	Lacks     bool   `json:",omitempty"` // Find.
+	Rows      int    `json:",omitempty"` // How many Read returns, or Load or Find has dealt with.
+	Next      *Place `json:",omitempty"` // Read or Disown has more before Last, or Look has found no row before this.
 
 	// Breaks divides the rows that Load has dealt with into runs that are each stored by one log entry. It has the
 	// index at which each run but the first begins. There are several only if some rows were stored already.
@@ -144,10 +149,10 @@ func ParseBackedUp(b []byte) (rows []Keyed, _ error) {
 	return rows, r.Err()
 }
 
-// takeStep returns no report if the step is malformed.
 // A backupServer takes the steps of backups and restores. What a cut asks of every write is in cut.go.
 type backupServer struct{ *Evaluator }
 
+// takeStep returns no report if the step is malformed.
 func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte, err error) {
 	meta := &e.batch.Meta
 	bounds := keyspace.Bounds{Table: e.bounds.Table, First: s.Bounds.First, Last: min(s.Bounds.Last, e.bounds.Last)}
@@ -164,6 +169,7 @@ func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte,
 		report.Verdict = NotHome
 	case s.Verb == Look:
 		report.HasRows, report.Next, err = e.hasRows(bounds, s)
+		report.Lead = meta.Clock.Sub(max(e.now.Wall, s.Now))
 	case s.Verb == Mark && s.At > 0:
 		report.Verdict = e.mark(s)
 	case s.Verb == Await:
@@ -179,8 +185,10 @@ func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte,
 		report.OwnIDs = meta.Window.hasOwnIDs()
 	case s.Verb == Find:
 		err = e.findLoaded(rows, bounds, &report)
-	case (s.Verb == Load || s.Verb == Forget) && full:
+	case (s.Verb == Load || s.Verb == Forget || s.Verb == Disown) && full:
 		report.Verdict = Full
+	case s.Verb == Disown:
+		err = e.disown(s, bounds, &report)
 	case s.Verb == Forget:
 		e.forgetIDs(s.At, bounds.First)
 	case s.Verb == Load:
@@ -264,7 +272,9 @@ func (e backupServer) load(rows []Keyed, s Step, bounds keyspace.Bounds, report 
 		case row.expiredAt(meta.Time):
 			continue
 		case present:
-			row.Version = old.Version
+			if row.Version = old.Version; !bytes.Equal(row.Value, old.Value) {
+				report.Differing++
+			}
 		default:
 			row.Version = meta.Clock
 			e.write(Change{Position: row.Position, Key: row.Key, Row: row.Row, WasExpiring: exists})

@@ -84,9 +84,14 @@ func (e backupServer) forgetIDs(newest kv.Timestamp, at keyspace.Position) {
 	}
 	if w := &e.batch.Meta.Window; newest > w.Forgotten {
 		w.Forgotten = newest
-		unknown := record{answer: kv.Result{Code: kv.TooOld}}
-		e.keep(Retry{Position: at, ID: kv.RequestID{Born: newest}, Record: unknown.encode()}) // A stream skips an entry with no contents.
+		e.keepNoAnswer(newest, at)
 	}
+}
+
+// keepNoAnswer stores a record that no request has, because a stream skips an entry with no contents.
+func (e backupServer) keepNoAnswer(born kv.Timestamp, at keyspace.Position) {
+	unknown := record{answer: kv.Result{Code: kv.TooOld}}
+	e.keep(Retry{Position: at, ID: kv.RequestID{Born: born}, Record: unknown.encode()})
 }
 
 // readOwnIDs returns a page of the records that the range had at a cut. The step's key is a place in the store.
@@ -95,8 +100,11 @@ func (e backupServer) readOwnIDs(s Step, bounds keyspace.Bounds, report *Report)
 		return nil, nil
 	}
 	retries, next, err := e.view.reader.LastingRetries(bounds, s.Key, pageSize)
+	if err == nil {
+		retries, err = e.withoutStaleRetries(retries)
+	}
 	for _, retry := range retries {
-		if h, _ := splitRecord(retry.Record); h.clock <= s.At && !e.hasExpired(h) {
+		if h, _ := splitRecord(retry.Record); h.clock <= s.At && !h.isDisowned() {
 			retry = e.shiftIntoStream(s.Now).apply(retry)
 			rows = AppendBackedUp(rows, Keyed{Row: Row{Value: AppendRetry(nil, &retry)}})
 		}
@@ -111,9 +119,11 @@ func (e backupServer) readOwnIDs(s Step, bounds keyspace.Bounds, report *Report)
 // so that all the records of one step are in one entry, and a single sample shows whether they have been lost.
 func (e backupServer) loadOwnID(row Keyed) error {
 	retry, _ := parseOwnID(row.Value) // ParseBackedUp has checked it.
-	loaded, _ := splitRecord(retry.Record)
+	loaded, answer := splitRecord(retry.Record)
 	present, found, err := e.findRecord(retry.Position, retry.ID)
-	if err == nil && (!found || present.print == loaded.print) {
+	if err == nil && (!found || present.print == loaded.print || present.isDisowned()) {
+		loaded.restores = present.restores + present.restores%2
+		retry.Record = append(loaded.append(nil), answer.Rest()...)
 		e.keep(e.shiftOutOfStream().apply(retry))
 	}
 	return err

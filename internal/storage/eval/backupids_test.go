@@ -190,3 +190,54 @@ func TestARestoredRangeAppliesNoDatedIDThatItsBackupMayHave(t *testing.T) {
 	hasty.ID.Born = r.now.Wall
 	expectStock(t, r.answer(hasty), "-1", false)
 }
+
+func (r *rig) disown() {
+	for s := (eval.Step{Verb: eval.Disown}); ; {
+		report, _ := r.step(s)
+		if r.catchUp(); report.Next == nil {
+			return
+		}
+		s.Key = report.Next.Key
+	}
+}
+
+// Each round begins in another slot, so that an ID has several records.
+func TestRestoresIntoAnEmptiedRangeAnswerOnlyForTheWritesThatItHolds(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	restore := func(backup []eval.Keyed) {
+		r.answer(command(kv.Op{Kind: kv.Delete, Key: []byte("{t}stock")}))
+		r.disown()
+		r.step(eval.Step{Verb: eval.Load}, backup...)
+		r.catchUp()
+	}
+	r.answer(take("first"))
+	early := r.backUpAround(1, func() {})
+	r.answer(take("second"))
+	late := r.backUpAround(2, func() {})
+	var many []kv.Command
+	for i := range 3000 {
+		many = append(many, withOwnID(fmt.Sprint(i), kv.Op{Kind: kv.Delete, Key: []byte("{t}other")}))
+	}
+	for part := range slices.Chunk(many, 500) {
+		r.run(part...)
+		r.catchUp()
+	}
+	r.idle(7 * time.Hour)
+	for round := range uint64(2) {
+		restore(late)
+		expectStock(t, r.answer(take("second")), "-2", true)
+		restore(early)
+		expectStock(t, r.answer(take("first")), "-1", true)
+		for _, cmd := range append(many, take("second")) {
+			if again := r.answer(cmd); again.Code != kv.TooOld || again.Duplicate {
+				t.Fatalf("the retry of a write that was undone got %+v", again)
+			}
+		}
+		copied := restoredFrom(t, r, r.backUpAround(3+round, func() {}))
+		expectStock(t, copied.answer(take("first")), "-1", true)
+		expectStock(t, copied.answer(take("second")), "-2", false)
+	}
+	r.idle(7 * time.Hour)
+	expectStock(t, r.answer(take("second")), "-2", false)
+}

@@ -145,6 +145,7 @@ func (e *copyWriter) take(effects *Effects) {
 	e.batch.Meta.Span.LastWrite = max(e.batch.Meta.Span.LastWrite, effects.Meta.LastJobChange(e.bounds.Table))
 	window := &e.batch.Meta.Window
 	window.Forgotten = max(window.Forgotten, effects.Meta.Window.Forgotten)
+	window.Disowned = max(window.Disowned, effects.Meta.Window.Disowned)
 	for _, c := range effects.Changes {
 		if !c.Superseded && e.bounds.Contains(e.bounds.Table, c.Position) {
 			c.Row.Expires = shiftExpiry(c.Row.Expires, e.batch.Meta.Span.KeptLead)

@@ -128,10 +128,3 @@ func (s recordShift) apply(retry Retry) Retry {
 	retry.Record = append(h.append(make([]byte, 0, len(retry.Record))), answer.Rest()...)
 	return retry
 }
-
-// isExpiredRetry reports whether a record no longer counts. A backfill must leave it out, or it could overwrite the record
-// of the ID's next use.
-func (e *Evaluator) isExpiredRetry(retry Retry) bool {
-	h, _ := splitRecord(retry.Record)
-	return e.hasExpired(h)
-}

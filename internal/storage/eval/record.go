@@ -23,12 +23,13 @@ type recordHeader struct {
 	print fingerprint
 
 	// The rest is only for a caller's own ID. See ownids.go.
-	expires kv.Timestamp // In the range's watched time.
-	lapses  kv.Timestamp // By Evaluator.recordDate. Folder format 8 stored none.
-	clock   kv.Timestamp // The range's, if the record was made after the cut of a running backup. See backupids.go.
-	salt    uint64       // That of its shared table, if the record is a lasting one. A restore finds the table by it.
-	short   bool         // The answer was shortened to fit in maxShortRecord.
-	changed bool         // The write changed a key.
+	expires  kv.Timestamp // In the range's watched time.
+	lapses   kv.Timestamp // By Evaluator.recordDate. Folder format 8 stored none.
+	clock    kv.Timestamp // The range's, if the record was made after the cut of a running backup. See backupids.go.
+	salt     uint64       // That of its shared table, if the record is a lasting one. A restore finds the table by it.
+	restores uint64       // Odd if a restore has disowned the record, and raised again when it loads it. See disown.go.
+	short    bool         // The answer was shortened to fit in maxShortRecord.
+	changed  bool         // The write changed a key.
 }
 
 // A byte with these flags follows the fingerprint of a record that expires. In any other record the answer follows at
@@ -40,6 +41,7 @@ const (
 	recordLapses
 	recordClock
 	recordSalt
+	recordRestores
 	recordFlags = 1<<iota - 1
 )
 
@@ -47,8 +49,8 @@ const (
 	// maxShortRecord bounds a record that is kept for the whole OwnIDWindow. It has room for about 20 puts or adds.
 	maxShortRecord = 264
 
-	// maxLastingRecord also has room for its clock and its salt.
-	maxLastingRecord = maxShortRecord + 8 + 8
+	// maxLastingRecord also has room for its clock, its salt and its count of restores.
+	maxLastingRecord = maxShortRecord + 3*8
 
 	// recordEndsSize is what the flags and the two ends add to the record of an own ID.
 	recordEndsSize = 1 + 8 + 8
@@ -63,7 +65,8 @@ func (h recordHeader) append(b []byte) []byte {
 		return b
 	}
 	b = codec.AppendUint(b, recordExpires|codec.Flag(h.short, recordShort)|codec.Flag(h.changed, recordChanged)|
-		codec.Flag(h.lapses != 0, recordLapses)|codec.Flag(h.clock != 0, recordClock)|codec.Flag(h.salt != 0, recordSalt))
+		codec.Flag(h.lapses != 0, recordLapses)|codec.Flag(h.clock != 0, recordClock)|codec.Flag(h.salt != 0, recordSalt)|
+		codec.Flag(h.restores != 0, recordRestores))
 	b = codec.AppendWord(b, uint64(h.expires))
 	if h.lapses != 0 {
 		b = codec.AppendWord(b, uint64(h.lapses))
@@ -73,6 +76,9 @@ func (h recordHeader) append(b []byte) []byte {
 	}
 	if h.salt != 0 {
 		b = codec.AppendWord(b, h.salt)
+	}
+	if h.restores != 0 {
+		b = codec.AppendWord(b, h.restores)
 	}
 	return b
 }
@@ -94,6 +100,9 @@ func splitRecord(encoded []byte) (recordHeader, *codec.Reader) {
 		if flags&recordSalt != 0 {
 			h.salt = r.Word()
 		}
+		if flags&recordRestores != 0 {
+			h.restores = r.Word()
+		}
 	}
 	return h, r
 }
@@ -112,7 +121,7 @@ func parseRecord(encoded []byte) (record, error) {
 }
 
 // BetterRecord chooses between two records of one undated ID, either of which may be nil. A later use of the ID comes
-// before an earlier one, and a whole answer before a short one.
+// before an earlier one, then the record that a restore has written last, and then a whole answer before a short one.
 func BetterRecord(a, b []byte) []byte {
 	if a == nil {
 		return b
@@ -122,7 +131,13 @@ func BetterRecord(a, b []byte) []byte {
 	}
 	first, _ := splitRecord(a)
 	second, _ := splitRecord(b)
-	if sameUse := first.isOfSameUse(second); sameUse && first.short || !sameUse && second.expires > first.expires {
+	prefersSecond := first.short
+	if !first.isOfSameUse(second) {
+		prefersSecond = second.expires > first.expires
+	} else if first.restores != second.restores {
+		prefersSecond = second.restores > first.restores
+	}
+	if prefersSecond {
 		return b
 	}
 	return a

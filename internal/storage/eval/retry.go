@@ -64,7 +64,7 @@ func (e *Evaluator) recall(cmd *kv.Command, p keyspace.Position, print fingerpri
 		if err != nil {
 			return kv.Result{}, false, err
 		}
-		if found && e.hasLapsed(first.recordHeader) {
+		if found && (e.hasLapsed(first.recordHeader) || e.isDisowned(cmd.ID, first.recordHeader)) {
 			return lapsedID, true, nil
 		}
 		if found && first.print != print {

@@ -29,6 +29,7 @@ type Window struct {
 	Age       time.Duration       // For how long it has been.
 	Newest    [Slots]kv.Timestamp // The latest birth in each slot.
 	Forgotten kv.Timestamp        // The latest birth among the records dropped.
+	Disowned  kv.Timestamp        // The latest birth among those that a restore has disowned. See disown.go.
 
 	// Extended says that the rest is there. Folder format 7 did not store it.
 	Extended bool
@@ -138,16 +139,21 @@ func (e *Evaluator) sealWindow() {
 
 // These are added to an encoded Slot.
 const (
-	windowExtended = 4
-	windowHasSteps = 8 // Otherwise Steps equals Unwatched, as it always did in folder format 8.
+	windowExtended    = 4
+	windowHasSteps    = 8 // Otherwise Steps equals Unwatched, as it always did in folder format 8.
+	windowHasDisowned = 16
 )
 
 func appendWindow(b []byte, w *Window) []byte {
 	hasSteps := w.Extended && w.Steps != w.Unwatched
-	b = codec.AppendUint(b, uint64(w.Slot)|codec.Flag(w.Extended, windowExtended)|codec.Flag(hasSteps, windowHasSteps))
+	b = codec.AppendUint(b, uint64(w.Slot)|codec.Flag(w.Extended, windowExtended)|codec.Flag(hasSteps, windowHasSteps)|
+		codec.Flag(w.Disowned != 0, windowHasDisowned))
 	b = codec.AppendInt(codec.AppendInt(b, w.Age), w.Forgotten)
 	for _, born := range w.Newest {
 		b = codec.AppendInt(b, born)
+	}
+	if w.Disowned != 0 {
+		b = codec.AppendInt(b, w.Disowned)
 	}
 	if !w.Extended {
 		return b
@@ -163,8 +169,8 @@ func appendWindow(b []byte, w *Window) []byte {
 }
 
 func readWindow(r *codec.Reader) Window {
-	bits := r.UintUpTo(windowHasSteps | windowExtended | (Slots - 1))
-	w := Window{Slot: int(bits &^ (windowExtended | windowHasSteps)), Extended: bits&windowExtended != 0}
+	bits := r.UintUpTo(windowHasDisowned | windowHasSteps | windowExtended | (Slots - 1))
+	w := Window{Slot: int(bits &^ (windowExtended | windowHasSteps | windowHasDisowned)), Extended: bits&windowExtended != 0}
 	if w.Slot >= Slots || bits&windowHasSteps != 0 && !w.Extended {
 		r.Fail()
 		return Window{}
@@ -172,6 +178,9 @@ func readWindow(r *codec.Reader) Window {
 	w.Age, w.Forgotten = time.Duration(r.Int()), kv.Timestamp(r.Int())
 	for i := range w.Newest {
 		w.Newest[i] = kv.Timestamp(r.Int())
+	}
+	if bits&windowHasDisowned != 0 {
+		w.Disowned = kv.Timestamp(r.Int())
 	}
 	if !w.Extended {
 		return w

@@ -119,6 +119,9 @@ func (a *app) restore(ctx context.Context, r *backup.Restore, dryRun bool) error
 	if err := r.Run(ctx); err != nil {
 		return restoreFailure(err)
 	}
+	if object["kept"] = r.Kept; r.Kept > 0 {
+		return a.say(object, "Backup %s is restored: %s. Clients had written %d of the keys meanwhile, and their values were kept.", m.ID, backupSummary(m), r.Kept)
+	}
 	return a.say(object, "Backup %s is restored: %s.", m.ID, backupSummary(m))
 }
 
