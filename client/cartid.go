@@ -32,7 +32,13 @@ func (s *inventoryState) newCartID(d *inventoryDriver, cell string, customer *st
 		return inventory.CartID{}, err
 	}
 	born := s.router.dateIn(func() *cellState { return s.homeOfShard(usable[0]) })
-	return s.protocol.NewCartID(usable, born, rand.Uint64)
+	random := rand.Uint64
+	if customer != nil {
+		random = func() uint64 {
+			return inventory.CartID{Cell: usable[0].Cell, Born: born, Random: rand.Uint64()}.For(*customer).Random
+		}
+	}
+	return s.protocol.NewCartID(usable, born, random)
 }
 
 // rankCells returns a function that lists the inventory's cells, best first: those of the configured addresses, then the rest of the

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -67,4 +68,37 @@ func TestACustomersKeysCommitWithTheOrder(t *testing.T) {
 	s.wantError(client.ErrInvalid, "unknown_cell")(ann.NewCartID(ctx, client.InCell("mars-1")))
 	s.wantError(client.ErrInvalid, "unknown_cell")(ann.Get(ctx, "mars-1", "mugs"))
 	s.wantStock("mug", 9)
+}
+
+func TestACartAnswersOnlyItsOwnCustomerAndTheShop(t *testing.T) {
+	s, ctx := newShop(t, map[string]int64{"mug": 10}), t.Context()
+	ann, mug := s.Customer("ann"), []client.Line{{Item: "mug", Quantity: 1}}
+	id, err := ann.NewCartID(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused := s.wantError(client.ErrInvalid, "wrong_customer")
+	for _, step := range []func() (client.Cart, error){
+		func() (client.Cart, error) { return ann.Hold(ctx, id, mug, time.Hour) },
+		func() (client.Cart, error) { return ann.Place(ctx, id, mug, nil, nil) },
+		func() (client.Cart, error) { return ann.Cart(ctx, id) },
+		func() (client.Cart, error) { return s.Cancel(ctx, id) },
+	} {
+		for n := range 100 { // Some have the same shard as ann.
+			other := s.Customer(strconv.Itoa(n))
+			refused(other.Hold(ctx, id, mug, time.Hour))
+			refused(other.Place(ctx, id, mug, nil, []client.Op{client.Delete("limit")}))
+			refused(other.Cancel(ctx, id, nil))
+			refused(other.Cart(ctx, id))
+		}
+		if cart, err := step(); err != nil || cart.Duplicate {
+			t.Fatalf("got %+v, %v", cart, err)
+		}
+	}
+	nobodys, err := s.NewCartID(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused(ann.Hold(ctx, nobodys, mug, time.Hour))
+	s.wantStock("mug", 10)
 }

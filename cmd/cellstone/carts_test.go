@@ -85,7 +85,12 @@ func testCustomersKeys(sh shell) {
 	place(second, "--put=payment/78=auth", "--add=mugs=1", "--max=1", "--ttl=24h").exits(1).has(`{"reason": "condition_failed", "failed_op": 1}`)
 	place(second, "--add=mugs=1").fails(2, "bad_request").says("needs a ttl")
 	place(second, "--max=1").fails(2, "bad_usage")
-	place(newCart("82"), "--delete=mugs").fails(2, "bad_request").says("are in shard")
+	place(newCart("82"), "--delete=mugs").fails(2, "wrong_customer")
+	sh.run(in("cart", "get", first, "--customer=82")...).fails(2, "wrong_customer")
+	sh.run(in("cart", "hold", second, "mug=1", "--customer=82")...).fails(2, "wrong_customer")
+	sh.run(in("cart", "cancel", first, "--customer=")...).fails(2, "bad_usage")
+	sh.run(in("cart", "cancel", first, "--delete=mugs")...).fails(2, "bad_request").says("belong to a customer")
+	sh.ok(in("cart", "get", first, "--customer=81")...).has(`{"state": "placed"}`)
 	sh.run(in("cart", "new", "--cell=mars-1")...).fails(2, "unknown_cell")
 	sh.ok(in("cart", "key", "payment/77", "--customer=81", "--cell=west-1")...).has(`{"value": "auth=9"}`)
 	sh.run(in("cart", "key", "payment/78", "--customer=81", "--cell=west-1")...).exits(1)
@@ -131,6 +136,10 @@ func testCartsInJSON(sh shell) {
 	post("InventoryService/Place", limited, id, 0).exits(200).has(`{"applied": false, "reason": "condition_failed", "failed_op": 0}`)
 	post("InventoryService/Place", limited, id, 1).has(`{"state": "placed"}`)
 	post("InventoryService/Cancel", `{"id": %q, "customer": "81", "ops": [{"get": {"key": "pens"}}]}`, id).exits(400)
+	for _, method := range []string{"GetCart", "Cancel", "Place", "Hold"} {
+		post("InventoryService/"+method, `{"id": %q, "customer": "82"}`, id).exits(400).says("not made for")
+		post("InventoryService/"+method, `{"id": %q, "customer": ""}`, id).exits(400).says("a customer's name")
+	}
 	post("InventoryService/GetKey", `{"customer": "81", "cell": "east-1", "key": "pens"}`).has(`{"item": {"found": true, "value": "1"}}`)
 }
 

@@ -80,12 +80,12 @@ func TestHAProxyBalancesTheCheckoutExample(t *testing.T) {
 
 	orders, sellers := 0, map[string]bool{}
 	sh.eventually("every task has taken an order", func() bool {
-		id := strings.TrimSpace(sh.text("cart", "new").exits(0).stdout)
-		cell, _, _ := strings.Cut(id, "/")
+		customer := "east-1:" + strconv.Itoa(orders)
+		id := strings.TrimSpace(sh.text("cart", "new", "--cell=east-1", "--customer="+customer).exits(0).stdout)
 		sh.eventually("the order is placed", func() bool {
 			req, err := http.NewRequest(http.MethodPut, "http://"+balancer+"/orders/"+id, strings.NewReader(`{"lines":[{"item":"mug","quantity":1}],"payment":"p"}`))
 			sh.must(err)
-			req.Header.Set("Customer", cell+":"+strconv.Itoa(orders))
+			req.Header.Set("Customer", customer)
 			resp, err := http.DefaultClient.Do(req)
 			if err != nil {
 				return false

@@ -53,7 +53,6 @@ func shop(inv *client.Inventory) http.Handler {
 // A visit is one request of a customer. The header Customer stands in for a login.
 type visit struct {
 	*http.Request
-	inv      *client.Inventory
 	customer client.Customer
 	cell, id string
 	body     struct {
@@ -65,7 +64,7 @@ type visit struct {
 func newVisit(inv *client.Inventory, r *http.Request) (visit, error) {
 	name := r.Header.Get("Customer")
 	cell, _, named := strings.Cut(name, ":")
-	v := visit{Request: r, inv: inv, customer: inv.Customer(name), cell: cell, id: r.PathValue("id")}
+	v := visit{Request: r, customer: inv.Customer(name), cell: cell, id: r.PathValue("id")}
 	body := json.NewDecoder(r.Body)
 	body.DisallowUnknownFields()
 	switch err := body.Decode(&v.body); {
@@ -85,7 +84,7 @@ func (v visit) newCart() (client.Cart, error) {
 }
 
 func (v visit) hold() (client.Cart, error) {
-	return v.inv.Hold(v.Context(), v.id, v.body.Lines, client.DefaultHold)
+	return v.customer.Hold(v.Context(), v.id, v.body.Lines, client.DefaultHold)
 }
 
 // place takes the stock, records the payment and counts toward the limit, all in one transaction or not at all.
@@ -96,19 +95,16 @@ func (v visit) place() (client.Cart, error) {
 	return v.customer.Place(v.Context(), v.id, v.body.Lines, []byte(v.body.Payment), []client.Op{
 		client.Put("payment/"+v.body.Payment, []byte(v.id), client.IfAbsent(), client.TTL(client.MaxCustomerKeyTTL)),
 		client.Add("orders", 1, client.Max(orderLimit), client.TTL(limitLasts)),
-		client.Put("order/"+v.id, []byte("placed"), client.TTL(client.MaxCustomerKeyTTL)),
 	})
 }
 
-func (v visit) read() (client.Cart, error) { return v.inv.Cart(v.Context(), v.id) }
+func (v visit) read() (client.Cart, error) { return v.customer.Cart(v.Context(), v.id) }
 
-// cancel gives the customer their order back. The operations apply only if the cart was an order, and only once.
-// The store does not know whose a cart is, so the first one checks that, for the 30 days that its key lasts.
+// cancel gives the customer their order back. The operation applies only if the cart was an order, and only once.
 func (v visit) cancel() (client.Cart, error) {
-	ops := []client.Op{client.Delete("order/"+v.id, client.IfPresent()), client.Add("orders", -1, client.IfPresent(), client.Min(0))}
-	cart, err := v.customer.Cancel(v.Context(), v.id, ops)
-	if failure, failed := errors.AsType[*client.Error](err); failed && failure.FailedOp == 1 { // The counter has expired since the order.
-		return v.customer.Cancel(v.Context(), v.id, ops[:1])
+	cart, err := v.customer.Cancel(v.Context(), v.id, []client.Op{client.Add("orders", -1, client.IfPresent(), client.Min(0))})
+	if errors.Is(err, client.ErrConditionFailed) { // The counter has expired since the order.
+		return v.customer.Cancel(v.Context(), v.id, nil)
 	}
 	return cart, err
 }

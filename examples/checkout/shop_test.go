@@ -74,8 +74,11 @@ func TestShop(t *testing.T) {
 			t.Errorf("%+v: got %d %s, with %d left; %v", step, resp.Code, resp.Body, stock.Available, err)
 		}
 	}
+	unused := post("/carts")
 	post("/customers")
-	if resp := send("DELETE", "/orders/"+b, ""); resp.Code != 409 {
-		t.Errorf("the cancel of another customer's order got %d %s", resp.Code, resp.Body)
+	for _, call := range [][2]string{{"DELETE", "/orders/" + b}, {"GET", "/orders/" + b}, {"PUT", "/carts/" + unused}, {"PUT", "/orders/" + unused}} {
+		if resp := send(call[0], call[1], mugs(1, "p5")); resp.Code != 400 || !strings.Contains(resp.Body.String(), "wrong_customer") {
+			t.Errorf("%v by another customer got %d %s", call, resp.Code, resp.Body)
+		}
 	}
 }

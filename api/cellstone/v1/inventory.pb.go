@@ -79,8 +79,8 @@ func (x *Line) GetQuantity() int64 {
 type NewCartIdRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	// Make a cart that can use this customer's keys.
-	Customer string `protobuf:"bytes,2,opt,name=customer,proto3" json:"customer,omitempty"`
+	// Make a cart of this customer's, which can use their keys.
+	Customer *string `protobuf:"bytes,2,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
 	// Make it in this cell's shards, whether or not they answer. Each cell has its own keys for a customer.
 	Cell          string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -125,8 +125,8 @@ func (x *NewCartIdRequest) GetInventory() string {
 }
 
 func (x *NewCartIdRequest) GetCustomer() string {
-	if x != nil {
-		return x.Customer
+	if x != nil && x.Customer != nil {
+		return *x.Customer
 	}
 	return ""
 }
@@ -189,7 +189,9 @@ type HoldRequest struct {
 	// From 1 to 20, each with another item.
 	Lines []*Line `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
 	// Unset for 10 minutes.
-	HoldFor       *durationpb.Duration `protobuf:"bytes,4,opt,name=hold_for,json=holdFor,proto3" json:"hold_for,omitempty"`
+	HoldFor *durationpb.Duration `protobuf:"bytes,4,opt,name=hold_for,json=holdFor,proto3" json:"hold_for,omitempty"`
+	// If set, the call fails as wrong_customer unless the id was made for this customer.
+	Customer      *string `protobuf:"bytes,5,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *HoldRequest) GetHoldFor() *durationpb.Duration {
 	return nil
 }
 
+func (x *HoldRequest) GetCustomer() string {
+	if x != nil && x.Customer != nil {
+		return *x.Customer
+	}
+	return ""
+}
+
 type PlaceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -263,10 +272,11 @@ type PlaceRequest struct {
 	OrderBytes []byte `protobuf:"bytes,5,opt,name=order_bytes,json=orderBytes,proto3" json:"order_bytes,omitempty"`
 	// Answer only once the standby has the order, so that it survives a cell that never returns.
 	WaitRemote bool `protobuf:"varint,6,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// As for Hold.
+	Customer *string `protobuf:"bytes,7,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
 	// Up to 8 of check, put, delete and add, on the customer's keys. They take effect once, with the order.
-	// One that may create a key needs a ttl, of at most 30 days. The id must have been made for the customer.
-	Customer      string `protobuf:"bytes,7,opt,name=customer,proto3" json:"customer,omitempty"`
-	Ops           []*Op  `protobuf:"bytes,8,rep,name=ops,proto3" json:"ops,omitempty"`
+	// One that may create a key needs a ttl, of at most 30 days.
+	Ops           []*Op `protobuf:"bytes,8,rep,name=ops,proto3" json:"ops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,8 +354,8 @@ func (x *PlaceRequest) GetWaitRemote() bool {
 }
 
 func (x *PlaceRequest) GetCustomer() string {
-	if x != nil {
-		return x.Customer
+	if x != nil && x.Customer != nil {
+		return *x.Customer
 	}
 	return ""
 }
@@ -363,9 +373,10 @@ type CancelRequest struct {
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Answer only once the standby has the cancel. That is so anyway if the inventory is durable, or the order waited or has been archived.
 	WaitRemote bool `protobuf:"varint,3,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// As for Hold.
+	Customer *string `protobuf:"bytes,4,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
 	// As for Place. They take effect only if an order is canceled.
-	Customer      string `protobuf:"bytes,4,opt,name=customer,proto3" json:"customer,omitempty"`
-	Ops           []*Op  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
+	Ops           []*Op `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,8 +433,8 @@ func (x *CancelRequest) GetWaitRemote() bool {
 }
 
 func (x *CancelRequest) GetCustomer() string {
-	if x != nil {
-		return x.Customer
+	if x != nil && x.Customer != nil {
+		return *x.Customer
 	}
 	return ""
 }
@@ -558,9 +569,11 @@ func (x *GetKeyResponse) GetItem() *Item {
 }
 
 type GetCartRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inventory     string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// As for Hold.
+	Customer      *string `protobuf:"bytes,3,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +618,13 @@ func (x *GetCartRequest) GetInventory() string {
 func (x *GetCartRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *GetCartRequest) GetCustomer() string {
+	if x != nil && x.Customer != nil {
+		return *x.Customer
 	}
 	return ""
 }
@@ -1019,18 +1039,21 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x1ccellstone/v1/inventory.proto\x12\fcellstone.v1\x1a\x18cellstone/v1/store.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"6\n" +
 	"\x04Line\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x03R\bquantity\"`\n" +
+	"\bquantity\x18\x02 \x01(\x03R\bquantity\"r\n" +
 	"\x10NewCartIdRequest\x12\x1c\n" +
-	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x1a\n" +
-	"\bcustomer\x18\x02 \x01(\tR\bcustomer\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\tR\x04cell\"#\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x1f\n" +
+	"\bcustomer\x18\x02 \x01(\tH\x00R\bcustomer\x88\x01\x01\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\tR\x04cellB\v\n" +
+	"\t_customer\"#\n" +
 	"\x11NewCartIdResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x9b\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xc9\x01\n" +
 	"\vHoldRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12(\n" +
 	"\x05lines\x18\x03 \x03(\v2\x12.cellstone.v1.LineR\x05lines\x124\n" +
-	"\bhold_for\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\aholdFor\"\xfe\x01\n" +
+	"\bhold_for\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\aholdFor\x12\x1f\n" +
+	"\bcustomer\x18\x05 \x01(\tH\x00R\bcustomer\x88\x01\x01B\v\n" +
+	"\t_customer\"\x90\x02\n" +
 	"\fPlaceRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12(\n" +
@@ -1039,16 +1062,18 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\vorder_bytes\x18\x05 \x01(\fR\n" +
 	"orderBytes\x12\x1f\n" +
 	"\vwait_remote\x18\x06 \x01(\bR\n" +
-	"waitRemote\x12\x1a\n" +
-	"\bcustomer\x18\a \x01(\tR\bcustomer\x12\"\n" +
-	"\x03ops\x18\b \x03(\v2\x10.cellstone.v1.OpR\x03ops\"\x9e\x01\n" +
+	"waitRemote\x12\x1f\n" +
+	"\bcustomer\x18\a \x01(\tH\x00R\bcustomer\x88\x01\x01\x12\"\n" +
+	"\x03ops\x18\b \x03(\v2\x10.cellstone.v1.OpR\x03opsB\v\n" +
+	"\t_customer\"\xb0\x01\n" +
 	"\rCancelRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
 	"\vwait_remote\x18\x03 \x01(\bR\n" +
-	"waitRemote\x12\x1a\n" +
-	"\bcustomer\x18\x04 \x01(\tR\bcustomer\x12\"\n" +
-	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03ops\"\x8c\x01\n" +
+	"waitRemote\x12\x1f\n" +
+	"\bcustomer\x18\x04 \x01(\tH\x00R\bcustomer\x88\x01\x01\x12\"\n" +
+	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03opsB\v\n" +
+	"\t_customer\"\x8c\x01\n" +
 	"\rGetKeyRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x1a\n" +
 	"\bcustomer\x18\x02 \x01(\tR\bcustomer\x12\x12\n" +
@@ -1056,10 +1081,12 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x05 \x01(\fR\bkeyBytes\"8\n" +
 	"\x0eGetKeyResponse\x12&\n" +
-	"\x04item\x18\x01 \x01(\v2\x12.cellstone.v1.ItemR\x04item\">\n" +
+	"\x04item\x18\x01 \x01(\v2\x12.cellstone.v1.ItemR\x04item\"l\n" +
 	"\x0eGetCartRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x8b\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
+	"\bcustomer\x18\x03 \x01(\tH\x00R\bcustomer\x88\x01\x01B\v\n" +
+	"\t_customer\"\x8b\x04\n" +
 	"\fCartResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x14\n" +
@@ -1188,6 +1215,11 @@ func file_cellstone_v1_inventory_proto_init() {
 		return
 	}
 	file_cellstone_v1_store_proto_init()
+	file_cellstone_v1_inventory_proto_msgTypes[1].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[3].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[9].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[11].OneofWrappers = []any{}

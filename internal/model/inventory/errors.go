@@ -26,6 +26,7 @@ const (
 	BadRequest      Code = "bad_request"
 	UnknownItem     Code = "unknown_item"
 	UnknownCell     Code = "unknown_cell"
+	WrongCustomer   Code = "wrong_customer" // The cart's id was made for another, or for none.
 	Overflow        Code = "overflow"
 	CartIDReused    Code = "cart_id_reused"    // It was placed with other lines, another order or other keys.
 	RequestIDReused Code = "request_id_reused" // It was first used to add another number of units.

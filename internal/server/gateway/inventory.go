@@ -41,12 +41,7 @@ func (s inventoryService) sortOut(err error, writes bool) (unmet *client.Error, 
 }
 
 func (s inventoryService) NewCartId(ctx context.Context, req *pb.NewCartIdRequest) (*pb.NewCartIdResponse, error) {
-	inv := s.open(ctx, req)
-	newID := inv.NewCartID
-	if req.Customer != "" {
-		newID = inv.Customer(req.Customer).NewCartID
-	}
-	id, err := newID(ctx, client.InCell(req.Cell))
+	id, err := s.open(ctx, req).CustomerOrShop(req.Customer).NewCartID(ctx, client.InCell(req.Cell))
 	if _, err := s.sortOut(err, false); err != nil {
 		return nil, err
 	}
@@ -61,7 +56,7 @@ func (s inventoryService) Hold(ctx context.Context, req *pb.HoldRequest) (*pb.Ca
 	if t.err != nil {
 		return nil, t.err
 	}
-	cart, err := s.open(ctx, req).Hold(ctx, req.Id, linesOf(req.Lines), holdFor)
+	cart, err := s.open(ctx, req).CustomerOrShop(req.Customer).Hold(ctx, req.Id, linesOf(req.Lines), holdFor)
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
@@ -71,7 +66,7 @@ func (s inventoryService) Place(ctx context.Context, req *pb.PlaceRequest) (*pb.
 	if t.err != nil {
 		return nil, t.err
 	}
-	cart, err := s.open(ctx, req).Customer(req.Customer).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), ops, waitRemoteIf(req.WaitRemote))
+	cart, err := s.open(ctx, req).CustomerOrShop(req.Customer).Place(ctx, req.Id, linesOf(req.Lines), []byte(order), ops, waitRemoteIf(req.WaitRemote))
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
@@ -81,12 +76,12 @@ func (s inventoryService) Cancel(ctx context.Context, req *pb.CancelRequest) (*p
 	if t.err != nil {
 		return nil, t.err
 	}
-	cart, err := s.open(ctx, req).Customer(req.Customer).Cancel(ctx, req.Id, ops, waitRemoteIf(req.WaitRemote))
+	cart, err := s.open(ctx, req).CustomerOrShop(req.Customer).Cancel(ctx, req.Id, ops, waitRemoteIf(req.WaitRemote))
 	return s.answer(ctx, req.Id, true, cart, err)
 }
 
 func (s inventoryService) GetCart(ctx context.Context, req *pb.GetCartRequest) (*pb.CartResponse, error) {
-	cart, err := s.open(ctx, req).Cart(ctx, req.Id)
+	cart, err := s.open(ctx, req).CustomerOrShop(req.Customer).Cart(ctx, req.Id)
 	return s.answer(ctx, req.Id, false, cart, err)
 }
 

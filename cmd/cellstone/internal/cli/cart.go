@@ -39,14 +39,10 @@ func (a *app) onInventory(cmd *cobra.Command, action string, run func(context.Co
 
 func (a *app) cartNewCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "new", Short: "Make an id for a cart in your own cell", Args: cobra.NoArgs}
-	customer := cmd.Flags().String("customer", "", "make a cart that can use the keys of the customer with this `name`")
+	carts := customerFlag(cmd, "make a cart of the customer with this `name`")
 	cell := cmd.Flags().String("cell", "", "make it in the shards of the cell with this `name`, whether or not they answer")
 	return a.onInventory(cmd, "make a cart's id", func(ctx context.Context, inv *client.Inventory, _ []string) error {
-		newID := inv.NewCartID
-		if cmd.Flags().Changed("customer") {
-			newID = inv.Customer(*customer).NewCartID
-		}
-		id, err := newID(ctx, client.InCell(*cell))
+		id, err := carts(inv).NewCartID(ctx, client.InCell(*cell))
 		if err != nil {
 			return err
 		}
@@ -60,12 +56,13 @@ func (a *app) cartHoldCommand() *cobra.Command {
 		Example: "  id=$(cellstone cart new)\n  cellstone cart hold $id mug=2 tea=1 --for 15m",
 	}
 	holdFor := cmd.Flags().Duration("for", client.DefaultHold, "how long the hold lasts")
+	carts := customerFlag(cmd, ownerUsage)
 	return a.onInventory(cmd, "hold cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
 		lines, err := parseCartLines(args[1:])
 		if err != nil {
 			return err
 		}
-		cart, err := inv.Hold(ctx, args[0], lines, *holdFor)
+		cart, err := carts(inv).Hold(ctx, args[0], lines, *holdFor)
 		return a.printCart(args[0], cart, err)
 	})
 }
@@ -89,7 +86,7 @@ func (a *app) cartPlaceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cart, err := inv.Customer(keys.customer).Place(ctx, args[0], lines, []byte(*order), ops, waitRemote())
+		cart, err := keys.carts(inv).Place(ctx, args[0], lines, []byte(*order), ops, waitRemote())
 		return a.printCart(args[0], cart, err)
 	})
 }
@@ -104,15 +101,16 @@ func (a *app) cartCancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cart, err := inv.Customer(keys.customer).Cancel(ctx, args[0], ops, waitRemote())
+		cart, err := keys.carts(inv).Cancel(ctx, args[0], ops, waitRemote())
 		return a.printCart(args[0], cart, err)
 	})
 }
 
 func (a *app) cartGetCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "get ID", Short: "Read a cart", Args: cobra.ExactArgs(1)}
+	carts := customerFlag(cmd, ownerUsage)
 	return a.onInventory(cmd, "get cart", func(ctx context.Context, inv *client.Inventory, args []string) error {
-		cart, err := inv.Cart(ctx, args[0])
+		cart, err := carts(inv).Cart(ctx, args[0])
 		return a.printCart(args[0], cart, err)
 	})
 }

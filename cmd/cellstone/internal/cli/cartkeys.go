@@ -14,9 +14,9 @@ import (
 
 // cartKeys are the flags that change a customer's keys together with a cart. Their operations run in the order given.
 type cartKeys struct {
-	customer string
-	ttl      func() []client.Option
-	steps    []keyStep
+	carts func(*client.Inventory) client.Customer
+	ttl   func() []client.Option
+	steps []keyStep
 }
 
 // A keyStep becomes an operation once the flags that follow it are known.
@@ -27,9 +27,22 @@ type keyStep struct {
 	bounds []client.Option
 }
 
+const ownerUsage = "fail unless the cart's id was made for the customer with this `name`"
+
+// customerFlag declares the flag, and returns a function that gives the carts of that customer, or without it all of them.
+func customerFlag(cmd *cobra.Command, usage string) func(*client.Inventory) client.Customer {
+	name := cmd.Flags().String("customer", "", usage)
+	return func(inv *client.Inventory) client.Customer {
+		if cmd.Flags().Changed("customer") {
+			return inv.Customer(*name)
+		}
+		return inv.CustomerOrShop(nil)
+	}
+}
+
 func cartKeyFlags(cmd *cobra.Command) *cartKeys {
 	k, flags := new(cartKeys), cmd.Flags()
-	flags.StringVar(&k.customer, "customer", "", "whose keys to change with the cart; its id must have been made for that `name`")
+	k.carts = customerFlag(cmd, ownerUsage+", whose keys the other flags change")
 	k.ttl = optionFlags(cmd, "ttl")
 	flags.Lookup("ttl").Usage = "expire the keys that are put or added to after this long, at most 720h"
 	withValue := func(name, usage string, stores bool, op func(key string, value []byte, opts ...client.Option) client.Op) {
@@ -101,10 +114,7 @@ func (k *cartKeys) ops() (ops []client.Op, _ error) {
 		}
 		ops = append(ops, step.op(opts...))
 	}
-	switch {
-	case len(ops) > 0 && k.customer == "":
-		return nil, badUsage("keys belong to a customer, so give --customer")
-	case len(k.ttl()) > 0 && !usesTTL:
+	if len(k.ttl()) > 0 && !usesTTL {
 		return nil, badUsage("--ttl is for the keys of --put, --put-if-absent and --add")
 	}
 	return ops, nil
