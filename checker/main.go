@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/checker/internal/check"
 	"github.com/cellstone/checker/internal/disk"
 	"github.com/cellstone/checker/internal/history"
+	"github.com/cellstone/checker/internal/mass"
 	"github.com/cellstone/checker/internal/record"
 )
 
@@ -20,6 +21,9 @@ const usage = `usage:
   checker flip FILE...                change one bit in each file
   checker serves TABLE [flags]        write keys all over a table; exits 1 unless each is acknowledged
   checker bulk put|delete [flags]     write or delete many keys, off the record
+  checker ids [flags] DIR             send very many own ids and repeat them, until SIGTERM; exits 1 on a violation
+  checker expiries [flags] DIR        the same for very many keys that expire
+  checker follow DIR                  read the changes that "ids" makes from far away, until SIGTERM
   checker check DIR                   check the record; exits 1 on a violation, and 3 if it is unsure
   checker plant DIR...                plant a fault in the records for each check, which must notice it
   checker dump DIR                    print the record, a call to a line
@@ -29,6 +33,7 @@ func main() {
 	commands := map[string]func([]string) error{
 		"record": record.Main, "note": record.NoteMain, "check": check.Main, "plant": check.PlantMain, "dump": history.DumpMain, "task": record.TaskMain,
 		"restored": record.RestoredMain, "power-cut": disk.PowerCutMain, "flip": disk.FlipMain, "serves": record.ServesMain, "bulk": record.BulkMain,
+		"ids": mass.IDsMain, "expiries": mass.ExpiriesMain, "follow": mass.FollowMain,
 	}
 	if len(os.Args) < 3 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)

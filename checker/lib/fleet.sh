@@ -11,6 +11,7 @@ up() {
 }
 # These make flushes, splits, snapshots, repairs and backfills happen within a scene.
 busy=(--node-flag=--dead-after=15s --node-flag=--steady-after=3s --node-flag=--split-size=4MiB --node-flag=--log-size=16MiB --node-flag=--memtable-size=2MiB)
+cramped=(--node-flag=--memory=256MiB --node-flag=--cache-size=2MiB) # The filters of 75,000 own ids fit in memory.
 quick=(--node-flag=--steady-after=3s)
 lean=(--node-flag=--no-disk-reserve) # It saves 95 MiB for each node, in scenes that fill no disk.
 
@@ -23,6 +24,19 @@ record() {
 	sleep 5
 	kill -0 $recorder || { recorder=; say "BROKEN: the recorder did not start; see $work/notes.log" >&3; exit 1; }
 }
+# mass ids|expiries|follow [FLAG...] starts a load that is too large for the record, and checks its own answers. Its log is beside the record.
+mass() {
+	CELLSTONE_ADDR=$(addrs) "${RECORDER:-$CHECKER}" "$@" "$work" >"$work/$1.log" 2>&1 3>&- &
+	masses[$1]=$!
+}
+declare -A masses=()
+end_mass() { [ -z "${masses[$1]:-}" ] || { kill "${masses[$1]}"; claim $2 "$3; see $1.log" wait "${masses[$1]}"; unset "masses[$1]"; }; }
+end_masses() {
+	end_mass expiries ttl "none of very many keys goes early or comes back"
+	end_mass ids retry "each of very many own ids is applied once"
+	end_mass follow feed-gap "a distant consumer gets each change once, and in order"
+}
+repeat_ids() { tool ids -restored "$work" >>"$work/ids.log" 2>&1; }
 cs() { "$CHECKER" note "$work" "$CELLSTONE" "$@"; }         # Runs cellstone, on the record.
 must() { "$CHECKER" note "$work" -must "$CELLSTONE" "$@"; } # The same, but the check fails unless it succeeds.
 mark() { "$CHECKER" note "$work" echo "$@"; }
