@@ -217,10 +217,10 @@ func (f *feedRun) finish(recover func()) {
 		f.catchUp()
 		before := rows
 		rows = f.readRows()
+		err := f.record.CheckBetween(before, rows, f.mayBeLost)
+		f.must(err == nil, "%v", err)
 		settled = maps.Equal(feedWritersRows(before), feedWritersRows(rows))
 	}
-	err := f.record.Check(rows, f.mayBeLost)
-	f.must(err == nil, "%v", err)
 	for _, c := range f.consumers {
 		f.tally[feedDelivered] += c.Delivered
 		f.tally[feedDropped] += c.Dropped

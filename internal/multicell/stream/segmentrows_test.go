@@ -11,7 +11,7 @@ import (
 )
 
 // The receiver or its worker fails after the first row of a large segment, and the copy loses just the segment before.
-// That must be applied again, or else the gap be found.
+// A receiver's successor must apply that again. A receiver whose worker is replaced has no reason to, and must find the gap.
 func TestNoGapIsHiddenByASegmentThatIsHalfStored(t *testing.T) {
 	undivided := func(t *testing.T) *model {
 		m := newModel(8)
@@ -43,8 +43,10 @@ func TestNoGapIsHiddenByASegmentThatIsHalfStored(t *testing.T) {
 				}
 			}
 			m.run(3*time.Second, 0)
-			if r, _ := m.receiver.set.posts[1].Agent(); !r.damaged(r.members[0].progress) && m.applied != m.written {
-				t.Error("the copy lacks a segment, and is not called damaged")
+			r, _ := m.receiver.set.posts[1].Agent()
+			damaged, whole := r.damaged(r.members[0].progress), m.applied == m.written
+			if damaged != (name == "worker") || whole == damaged {
+				t.Errorf("the copy has %d of %d writes, and is called damaged: %v", m.applied, m.written, damaged)
 			}
 		})
 	}

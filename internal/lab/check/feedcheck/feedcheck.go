@@ -85,15 +85,21 @@ func (c *Consumer) Drop(covers func(Event) bool) {
 // Check judges the record, once all writes have ended and every consumer has caught up. Rows are the table's, by key.
 // MayBeLost says whether a failover may have dropped an acknowledged write that did not wait for its standby.
 func (r *Record) Check(rows map[string]Event, mayBeLost func(Event) bool) error {
+	return r.CheckBetween(rows, rows, mayBeLost)
+}
+
+// CheckBetween is Check for consumers that caught up between two readings of the rows. It excuses only the last change of a key
+// whose row differs in them.
+func (r *Record) CheckBetween(before, rows map[string]Event, mayBeLost func(Event) bool) error {
 	for _, c := range r.consumers {
-		if err := errors.Join(c.checkKeys(rows), c.checkWrites(r.writes, mayBeLost)); err != nil {
+		if err := errors.Join(c.checkKeys(before, rows), c.checkWrites(r.writes, mayBeLost)); err != nil {
 			return fmt.Errorf("consumer %s: %w", c.name, err)
 		}
 	}
 	return nil
 }
 
-func (c *Consumer) checkKeys(rows map[string]Event) error {
+func (c *Consumer) checkKeys(before, rows map[string]Event) error {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(rows)), maps.Keys(c.history))
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
@@ -116,7 +122,7 @@ func (c *Consumer) checkKeys(rows map[string]Event) error {
 			}
 			state, known = e, true
 		}
-		if row := rows[key]; known && !isFinal(state, row) {
+		if row := rows[key]; known && row == before[key] && !isFinal(state, row) {
 			return fmt.Errorf("the last change of %q is %+v, but its row is %+v", key, state, row)
 		}
 	}
