@@ -41,6 +41,9 @@ type Node interface {
 	Background(work func() error, then func())
 	SendDigest(to cell.NodeID, id cell.RangeID, d Digest)
 
+	// ShortOfSpace reports that the store must free what has been deleted, which it cannot while a check may yet read that.
+	ShortOfSpace() bool
+
 	// Diverged reports that this node's replica differs from a majority.
 	Diverged(id cell.RangeID)
 }
@@ -77,9 +80,13 @@ func (a *Checker) Start(export *store.Export) {
 }
 
 // Work reads on. It returns the sooner of wake and the time at which it has
-// more to do.
+// more to do. A node that is short of space sits its checks out.
 func (a *Checker) Work(wake time.Duration) time.Duration {
 	if a.busy || len(a.waiting) == 0 {
+		return wake
+	}
+	if a.node.ShortOfSpace() {
+		a.Close()
 		return wake
 	}
 	if a.node.Now() < a.nextChunk {
@@ -160,4 +167,5 @@ func (a *Checker) Close() {
 	for _, export := range a.waiting {
 		export.Close()
 	}
+	a.waiting = nil
 }

@@ -23,6 +23,7 @@ type testNode struct {
 	store *store.Store
 	now   time.Duration
 	slow  time.Duration // What background work takes.
+	short bool
 
 	told     []cell.NodeID
 	digest   Digest
@@ -49,6 +50,7 @@ func (n *testNode) must(err error) {
 }
 
 func (n *testNode) Now() time.Duration       { return n.now }
+func (n *testNode) ShortOfSpace() bool       { return n.short }
 func (n *testNode) Diverged(id cell.RangeID) { n.diverged = append(n.diverged, id) }
 
 func (n *testNode) Background(work func() error, then func()) {
@@ -93,6 +95,22 @@ func TestTheDigestFollowsTheContents(t *testing.T) {
 	large := strings.Repeat("x", chunkSize)
 	if a, same, other := digestOf(large, "a"), digestOf(large, "a"), digestOf(large, "b"); a != same || a == other {
 		t.Errorf("equal replicas have %v and %v, and one that differs has %v", a, same, other)
+	}
+}
+
+func TestANodeThatIsShortOfSpaceLetsGoOfItsChecks(t *testing.T) {
+	n := newTestNode(t)
+	large := strings.Repeat("x", chunkSize)
+	n.mark(rangeOn(1, 2, 3), large, large, large)
+	n.Work(0)
+	n.short = true
+	if n.Work(0); len(n.waiting) > 0 || len(n.told) > 0 {
+		t.Errorf("%d checks still hold the store, and a digest went to %v", len(n.waiting), n.told)
+	}
+	n.short = false
+	n.mark(rangeOn(1, 2, 3))
+	if n.finish(); len(n.told) == 0 {
+		t.Error("with room again, it did not check")
 	}
 }
 

@@ -9,8 +9,9 @@ import (
 const (
 	reclaimEvery = 2 * time.Second
 
-	// The store rests for three times as long as it has worked, up to this, unless it has a whole replica to free.
-	maxReclaimRest = 2 * time.Minute
+	// The store rests for three times as long as it has worked, up to this, unless it has a whole replica to free. Deletes that come
+	// meanwhile free nothing, and the cell may be refusing every write. See journal/6740.
+	maxReclaimRest = 10 * time.Second
 
 	// ledFor is how long all the node's ranges must have had leaders before it deletes a damaged store. A deposed leader has
 	// stepped down, and been forgotten, by then.

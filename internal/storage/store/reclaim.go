@@ -41,6 +41,9 @@ type garbage struct {
 
 	cuts     atomic.Pointer[[][]byte] // In order. See cutPolicy.
 	separate atomic.Bool              // See landsOnInlineValues.
+
+	// heldBy is the oldest of Pebble's snapshots that was open when Reclaim last compacted, or zero. It kept what it could read.
+	heldBy pebble.SeqNum
 }
 
 func (g *garbage) separationPolicy() pebble.ValueSeparationPolicy {
@@ -69,7 +72,7 @@ func (s *Store) HasErasedReplicas() bool { return s.garbage.erased.Load() }
 
 // Reclaim frees the space of all that has been deleted or replaced. It may take minutes, and Pebble goes on rewriting blob
 // files afterwards, as Tend goes on to delete retry files.
-// It begins with a flush, so it does nothing unless that fits in room bytes.
+// It begins with a flush, so it does nothing unless that fits in room bytes. Calls must not overlap.
 func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	if s.unflushed() >= room {
 		return nil
@@ -77,9 +80,15 @@ func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	if err := s.Spill(); err != nil {
 		return err
 	}
-	if wasClean := s.garbage.clean.Swap(true); !wasClean || s.garbage.written.Load() >= worthReclaiming {
+	oldest := s.metrics().Snapshots.EarliestSeqNum
+	released := s.garbage.heldBy != 0 && s.garbage.heldBy != oldest
+	if wasClean := s.garbage.clean.Swap(true); !wasClean || released || s.garbage.written.Load() >= worthReclaiming {
 		s.garbage.written.Store(0)
 		s.garbage.erased.Store(false)
+		s.garbage.heldBy = oldest
+		if err := s.stirLastLevel(); err != nil {
+			return err
+		}
 		if err := s.flushInPieces(); err != nil {
 			return err
 		}
@@ -89,6 +98,36 @@ func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	}
 	// An idle iterator would keep the old files.
 	return errors.Join(s.changed(), s.startBlobRewrites(s.metrics()))
+}
+
+// stirLastLevel has compactToBottom rewrite the last level's tables that still have deleted rows, which a snapshot has kept there.
+// Pebble compacts such a table only together with one above it, or if a tenth of its keys are deletions, however large their rows.
+func (s *Store) stirLastLevel() error {
+	levels, err := s.db.SSTables(pebble.WithProperties())
+	for i := 0; err == nil && i < len(levels[len(levels)-1]); i++ {
+		if table := &levels[len(levels)-1][i]; table.Properties.SnapshotPinnedKeys > 0 {
+			err = s.writeAgain(table.Smallest.UserKey)
+		}
+	}
+	return tree.Classify(err)
+}
+
+// writeAgain gives a key the value that it has, or deletes it if it has none.
+func (s *Store) writeAgain(key []byte) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	value, found, err := tree.Get(s.db, key)
+	if err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	if found {
+		batch.Set(key, value, nil)
+	} else {
+		batch.Delete(key, nil)
+	}
+	return s.commit(batch)
 }
 
 // startBlobRewrites flushes an empty memtable if the blob files have too much garbage. Pebble looks for that only after a

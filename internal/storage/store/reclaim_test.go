@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -36,6 +37,16 @@ func TestSpaceComesBackWithNoFurtherWrite(t *testing.T) {
 		source.apply(state, rowsOf(10, 100))
 		r.must(r.stage(source, state.Range.ID, 1<<20).Install(state.Range.Bounds))
 	}
+	// A check of consistency, or a snapshot that is being sent, still reads the rows.
+	removeUnderExport := func(count int) func(rig, *State) {
+		return func(r rig, state *State) {
+			export, err := r.Export(state.Range.ID)
+			r.must(err)
+			remove(count)(r, state)
+			r.must(r.Reclaim(context.Background(), math.MaxInt64))
+			r.must(export.Close())
+		}
+	}
 	var answers eval.Effects
 	for _, c := range rowsOf(500, 4000).Changes {
 		answers.Retries = append(answers.Retries, eval.Retry{Position: c.Position, ID: requestID, Record: c.Row.Value})
@@ -49,6 +60,8 @@ func TestSpaceComesBackWithNoFurtherWrite(t *testing.T) {
 		"small rows are deleted":            {rowsOf(5000, 100), remove(5000), 0.1},
 		"large rows are deleted":            {rowsOf(500, 4000), remove(500), 0.1},
 		"a fifth of a blob file is deleted": {rowsOf(500, 4000), remove(100), 0.85},
+		"they are deleted under an export":  {rowsOf(500, 4000), removeUnderExport(500), 0.1},
+		"a few of them are deleted so":      {rowsOf(500, 4000), removeUnderExport(40), 0.95},
 		"a snapshot replaces the replica":   {rowsOf(500, 4000), replace, 0.1},
 		"retry records are forgotten":       {answers, forget, 0.1},
 	} {
