@@ -84,6 +84,7 @@ func TestStoryABackfillThatCannotBeginOpensItsColdHome(t *testing.T) {
 func TestStoryAStandbyWithAFullBacklogOpensItsColdHome(t *testing.T) {
 	settings := plainFleet()
 	settings.cell.policy.SplitSize = 1 << 30 // Half of the range would not fill the receiver's room for it.
+	settings.cell.limits.streamMemory = 8 << 20
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.splitHomeRange(sc.span())
 		watched := sc.watchedRange(sc.span().Home)
