@@ -1,0 +1,35 @@
+# A next standby after a failover
+
+- Tests: the last three stories of `droppedcopy_test.go` in `internal/lab/sim`
+
+## The problem
+
+A copy that has lost its place asks its span's home for proof ([6031](6031-a-copy-is-freed-only-on-proof.md)). A new home has no record of it, and that counted as proof. So a failover freed a next standby
+that had more than the promoted one, and with the old home destroyed, those writes were nowhere.
+
+A story showed a relative. A restored home dropped its next standby uncompared while that cell was down, and the span then moved or failed over. The only record of the doubt stayed with the old home.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Retire it in the map, like a replaced standby | Its proof comes from the old home, which may never return. |
+| Keep it always | Every failover during a backfill would need a second salvage. |
+| **Free it if it had come no further than the cut-off** | Chosen. Its own cell decides, as before. |
+
+A cut-off proves nothing if the two copies followed different disks of the home. So a home reports the followers that it has not compared, and the span's record keeps them. Such a copy is compared by its rows.
+
+## Wrong guesses
+
+- We first listed the kept copy by the new home's gaps. But a next standby usually exists because the standby's cell is being drained, so the span moves on within seconds, and a move leaves the gaps behind.
+  Every key that had been rewritten was then listed. The list now goes by the cut-off, as the old home's does.
+- An unfinished copy lacks most keys, so they would all be `maybe_deleted`. It now speaks only for the keys that its backfill may have reached.
+
+## Cost
+
+A failover during a backfill can leave `unsalvaged` in a second cell. If the old home has been forgotten before that cell returns, the cut-off is gone, and the list has every key that has been rewritten.
+
+## What remains
+
+A home that is restored to before it had a next standby cannot name that copy. If no mark shows the restore, and the copy's cell is silent until the span has left that home, the copy is freed.
+No standby had those writes, so the assumptions already give them up.
