@@ -21,7 +21,7 @@ func (c *checker) checkFailovers(all []*ledger, failovers []*failover) {
 			}
 			c.checkCut(cut)
 		}
-		c.checkSalvage(all, f)
+		c.checkSalvage(all, f, failovers)
 	}
 	for _, l := range all {
 		for _, d := range l.dropped {
@@ -45,10 +45,15 @@ type cut struct {
 	lastKept map[int]*history.Call // By client.
 }
 
+// epochEndedBy returns 0 if the ledger was not in the failed cell, or if --partial left it there.
 func (l *ledger) epochEndedBy(f *failover) (epoch uint64) {
 	for _, call := range l.calls {
-		if call.Answered() && call.Kind != history.Remote && call.Cell == f.Cell && call.Begin < f.End {
+		switch {
+		case !call.Answered() || call.Kind == history.Remote || call.Cell != f.Cell:
+		case call.Begin < f.End:
 			epoch = max(epoch, call.Epoch)
+		case call.Epoch == epoch && !slices.ContainsFunc(l.dropped, func(d drop) bool { return d.by == f }):
+			return 0
 		}
 	}
 	return epoch
@@ -83,6 +88,9 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 		// No rule can keep a write at a standby whose disks are put back to before it. It must still be stated and listed.
 		restored := c.setbackOf(cut.stream.Standby, d.Begin, copiedBy) != nil
 		waited := d.Wait || c.TableWaits()
+		if !c.expect("dropped-safe", !waited || !cut.Whole) {
+			c.fail("dropped-safe", "%v had waited, and the failover called itself whole", d.Call)
+		}
 		if !c.expect("dropped-safe", !waited && d.End >= safe.Begin-safe.Lag && d.End >= cut.vouched || restored) {
 			c.fail("dropped-safe", "%v; status had vouched for all up to %v, and an acknowledgment was %v", d.Call, cut.vouched, safe)
 		}

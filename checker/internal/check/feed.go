@@ -71,6 +71,11 @@ func (c *checker) checkFeeds(all []*ledger, failovers []*failover) {
 		known := map[string]bool{}
 		for _, l := range all {
 			c.checkLedgerFeed(v, l, failovers, known)
+			for _, sent := range l.sent {
+				if sent.Voucher.Number != 0 && l.possible[sent.ID] {
+					known[c.Tag(l.key)+sent.Voucher.Key()] = true
+				}
+			}
 		}
 		c.checkSlotFeed(v, failovers, known)
 		for _, changes := range []map[string][]*history.Change{v.stands, v.withdrawn} {

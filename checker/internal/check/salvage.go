@@ -44,11 +44,15 @@ func (l listing) has(key string, version int64) bool {
 	return ok
 }
 
-// checkSalvage looks at the first `cell salvage CELL --json` that succeeded after a failover.
-func (c *checker) checkSalvage(all []*ledger, f *failover) {
-	i := slices.IndexFunc(c.Notes, func(n history.Note) bool {
+// salvageOf finds among the notes the first `cell salvage CELL --json` that succeeded after a failover.
+func (c *checker) salvageOf(f *failover) int {
+	return slices.IndexFunc(c.Notes, func(n history.Note) bool {
 		return n.Begin > f.End && n.Exit == 0 && strings.Contains(n.Command, "cell salvage "+f.Cell)
 	})
+}
+
+func (c *checker) checkSalvage(all []*ledger, f *failover, failovers []*failover) {
+	i := c.salvageOf(f)
 	var s salvage
 	if i < 0 || json.Unmarshal([]byte(c.Notes[i].Output), &s) != nil {
 		return
@@ -61,7 +65,8 @@ func (c *checker) checkSalvage(all []*ledger, f *failover) {
 	}
 	listed, mayListKept := s.byKey(), s.Uncertain && len(c.setbacks) > 0
 	if !s.Partial && !mayListKept {
-		c.checkSalvagedSlots(listed, f)
+		first := slices.IndexFunc(failovers, func(g *failover) bool { return c.salvageOf(g) == i }) // It lists what each of them dropped.
+		c.checkSalvagedSlots(listed, failovers[first])
 	}
 	for _, l := range all {
 		tag := c.Tag(l.key)

@@ -42,6 +42,8 @@ func (g *gaps[K]) answered(k K, at history.Time) (from, to history.Time) {
 //	gateways     every node's JSON, gRPC and Redis work
 //	streams      writes that wait for the standby are answered
 //	waits        nearly all of those are, if they have the time of `record -wait-for`
+//	prompt       each of those is answered within a second; with the third field "failed-over", the other cells' ledgers count too
+//	checkout     99% of the carts with deep stock are placed, in every 5 s
 //	undisturbed  no node is called dead, nothing is repaired, and no task ends
 //	carts        nearly all carts with deep stock are placed, and holds expire
 //	paused       the standing order fences none of the cells, which only pause
@@ -61,6 +63,10 @@ func (c *checker) checkServing(n history.Note) {
 		c.checkStreamsServe(n, named)
 	case "waits":
 		c.checkWaitsServe(n)
+	case "prompt":
+		c.checkPrompt(n, named, lost == "failed-over")
+	case "checkout":
+		c.checkCheckout(n, named)
 	case "undisturbed":
 		c.checkUndisturbed(n)
 	case "carts":

@@ -34,4 +34,5 @@ type Promotion struct {
 	ID, Cell     string
 	PossibleLoss *int64 `json:"possible_loss_ms"`
 	Streams      []Stream
+	Whole        bool // It says that it dropped no write that waited.
 }
