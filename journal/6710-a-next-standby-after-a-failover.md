@@ -17,7 +17,7 @@ A story showed a relative. A restored home dropped its next standby uncompared w
 | Keep it always | Every failover during a backfill would need a second salvage. |
 | **Free it if it had come no further than the cut-off** | Chosen. Its own cell decides, as before. |
 
-A cut-off proves nothing if the two copies followed different disks of the home. So a home reports the followers that it has not compared, and the span's record keeps them. Such a copy is compared by its rows.
+A cut-off proves nothing if the two copies followed different disks of the home. So a home reports the followers that it has not compared, and those that were given up and that it has no record of. The span's record keeps them. Such a copy is compared by its rows.
 
 ## Wrong guesses
 
@@ -31,5 +31,5 @@ A failover during a backfill can leave `unsalvaged` in a second cell. If the old
 
 ## What remains
 
-A home that is restored to before it had a next standby cannot name that copy. If no mark shows the restore, and the copy's cell is silent until the span has left that home, the copy is freed.
+The directory may never hear that report, if the restored home is cut off from it until its failover. If no mark shows the restore either, and the copy's cell cannot reach that home, the copy is freed.
 No standby had those writes, so the assumptions already give them up.

@@ -161,12 +161,10 @@ func TestStoryAFailoverFreesANextStandbyThatHadLess(t *testing.T) {
 
 // The standby goes on to follow the restored disks, so its cut-off is later than the writes that only the next standby has.
 func TestStoryANextStandbyThatARestoredHomeDroppedUncomparedOutlastsThatHome(t *testing.T) {
-	for name, leave := range map[string]func(l *orderLog, home, standby *site){
-		"a failover": func(l *orderLog, home, _ *site) { l.failOverAtAnyLoss(home) },
-		"a move": func(l *orderLog, home, standby *site) {
-			l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
-			l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
-		},
+	for name, story := range map[string]struct{ moves, hearsOfIt bool }{
+		"a failover": {hearsOfIt: true},
+		"a move":     {hearsOfIt: true, moves: true},
+		"a failover of a home that never heard of the copy": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
@@ -174,15 +172,26 @@ func TestStoryANextStandbyThatARestoredHomeDroppedUncomparedOutlastsThatHome(t *
 				next.each((*machine).cutPower)
 				home.each((*machine).cutPower)
 				l.routes.drop(l.routes.all) // No late mark reaches the directory.
-				goBack()
-				l.routes.heal()
+				if l.routes.heal(); story.hearsOfIt {
+					goBack()
+				}
 				l.directory.calm()
 				l.wait(5 * time.Second)
-				l.vouchFor(next)
+				if l.vouchFor(next); !story.hearsOfIt {
+					l.vouchFor(home)
+				}
 				l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming == nil }), "the next standby was not given up")
+				if !story.hearsOfIt {
+					goBack()
+				}
 				l.wait(5 * time.Second)
 				l.placeAndWait("later")
-				leave(l, home, standby)
+				if story.moves {
+					l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+					l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+				} else {
+					l.failOverAtAnyLoss(home)
+				}
 				l.must(l.until(fleetPatience, func() bool { return l.watched().Home.Cell == standby.name }), "the span has not left")
 				next.calm()
 				l.wait(20 * time.Second)

@@ -58,16 +58,27 @@ func (s Span) FirstCutSince(epoch Epoch) (_ Cut, known bool) {
 	return Cut{At: r.Cut, BoundaryEntries: r.BoundaryEntries}, true
 }
 
-// maxUncompared bounds a span's record. It is as many followers as a range remembers.
-const maxUncompared = 8
+// maxFormer bounds a span's record. It is as many followers as a range remembers.
+const maxFormer = 8
 
 // NoteUncompared takes in a home's SpanReport.Uncompared, apart from the copies that the span still has.
 func (s *Span) NoteUncompared(reported []keyspace.TableID) {
 	for _, id := range reported {
 		if !slices.Contains(s.Uncompared, id) && !slices.ContainsFunc(s.Copies(), func(c Copy) bool { return c.Table == id }) {
-			s.Uncompared = append(slices.Clone(s.Uncompared[max(0, len(s.Uncompared)+1-maxUncompared):]), id)
+			s.Uncompared = appendFormer(s.Uncompared, id)
 		}
 	}
+}
+
+// GiveUpIncoming drops the incoming copy, if there is one.
+func (s *Span) GiveUpIncoming() {
+	if s.Incoming != nil {
+		s.GivenUp, s.Incoming = appendFormer(s.GivenUp, s.Incoming.Table), nil
+	}
+}
+
+func appendFormer(list []keyspace.TableID, id keyspace.TableID) []keyspace.TableID {
+	return append(slices.Clone(list[max(0, len(list)+1-maxFormer):]), id)
 }
 
 // Predecessor returns the index among the retired copies of the copy whose failover promoted the present home, or -1 if that is

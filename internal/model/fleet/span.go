@@ -126,8 +126,9 @@ type Span struct {
 	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
 	WentBackIn Epoch `json:"went_back_in,omitempty"`
 
-	// Uncompared lists the latest followers that were dropped while their home may have been on old disks. A later home's
-	// cut-off says nothing about their writes.
+	// GivenUp lists the latest incoming copies that were dropped in this epoch. Uncompared lists the latest followers, of any
+	// epoch, that may have writes which their home had lost. A later home's cut-off says nothing about those.
+	GivenUp    []keyspace.TableID `json:"given_up,omitempty"`
 	Uncompared []keyspace.TableID `json:"uncompared,omitempty"`
 
 	// These two are only for a cell's own record of a copy that has lost its place. An Unproven copy may have writes that its

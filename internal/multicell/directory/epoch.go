@@ -29,7 +29,7 @@ func (d *draft) beginEpoch(s fleet.Span, why cause, home fleet.Copy) fleet.Span 
 	}
 	s.Epoch, s.Began, s.Home = s.Epoch+1, d.wall, home
 	s.Phase, s.HomeBehind = fleet.Serving, false
-	s.Standby, s.Incoming, s.Keeper, s.OldKeeper = nil, nil, nil, nil
+	s.Standby, s.Incoming, s.Keeper, s.OldKeeper, s.GivenUp = nil, nil, nil, nil, nil
 	if why.handsOver() {
 		s.Handover = s.Revision
 	} else {

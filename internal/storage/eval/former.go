@@ -92,9 +92,15 @@ func (e *Evaluator) noteDropped(next [2]keyspace.TableID) {
 	}
 }
 
-// uncompared returns the former followers that were Unchecked, and the incoming copy if it would be.
-func (e *Evaluator) uncompared() (copies []keyspace.TableID) {
+// uncompared returns the former followers that were Unchecked, and the incoming copy if it would be. It adds those of some
+// copies that the range has no record of, since it may have gone back to before it had them.
+func (e *Evaluator) uncompared(givenUp []keyspace.TableID) (copies []keyspace.TableID) {
 	span := &e.batch.Meta.Span
+	for _, id := range givenUp {
+		if !slices.ContainsFunc(span.Former.list(), func(f FormerFollower) bool { return f.Copy == id }) {
+			copies = append(copies, id)
+		}
+	}
 	for _, f := range slices.Backward(span.Former.list()) {
 		if f.Unchecked {
 			copies = append(copies, f.Copy)
