@@ -18,10 +18,6 @@ const (
 	// near is how close to its capacity a cell must be refusing, for that to be the
 	// reason. Below it, the cause is one hot range, or a passing fault.
 	near = 0.7
-
-	// A limit counts as current for this many times as long as the cell refused load at it. A short overload often has a passing
-	// cause, such as a starved machine, and says little about what the cell could take later.
-	currentFactor = 10
 )
 
 // An Estimate is what is known of a cell's capacity. The zero value knows nothing.
@@ -32,9 +28,6 @@ const (
 type Estimate struct {
 	best     [2]evidence // In this span of memory, and the last.
 	forgetAt time.Time
-
-	notedAt      time.Time
-	currentUntil time.Time // See currentFactor.
 }
 
 type evidence struct {
@@ -62,16 +55,10 @@ func (e *Estimate) Note(now time.Time, uses []cell.Use) {
 		seen /= max(load.Busy, leastBusy)
 	}
 	known := best.among(len(uses))
-	atLimit := load.Refusing && seen >= near*known.capacity
-	if atLimit {
-		refusedFor := min(now.Sub(e.notedAt), Window)
-		e.currentUntil = now.Add(min(max(0, e.currentUntil.Sub(now))+currentFactor*refusedFor, memory))
-	}
-	e.notedAt = now
 	switch {
 	case seen > known.capacity:
 		*best = evidence{seen, len(uses), load.Refusing || known.reached && near*seen < known.capacity}
-	case atLimit:
+	case load.Refusing && seen >= near*known.capacity:
 		*best = evidence{known.capacity, len(uses), true}
 	}
 }
@@ -83,7 +70,6 @@ func (e *Estimate) Load(uses []cell.Use) *adminapi.Load {
 		best = earlier
 	}
 	load.CapacityPerS, load.Reached = max(int(best.capacity), load.RequestsPerS), best.reached
-	load.Stale = load.Reached && e.notedAt.After(e.currentUntil)
 	return &load
 }
 

@@ -114,7 +114,7 @@ func newHome(h adminapi.NewHome, load *adminapi.Load) adminapi.NewHome {
 	}
 	switch h.Own, h.Capacity = load.RequestsPerS, load.CapacityPerS; {
 	case load.Refusing, load.Reached && h.Own+h.Adopts > h.Capacity:
-		h.Room, h.Stale = adminapi.NoRoom, load.Stale && !load.Refusing
+		h.Room = adminapi.NoRoom
 	case h.Own+h.Adopts <= h.Capacity:
 		h.Room = adminapi.Fits
 	}
@@ -154,8 +154,8 @@ func judge(f *adminapi.Forecast) (adminapi.Room, string) {
 			return adminapi.NoRoom, fmt.Sprintf("some tasks of the pool %s would have to queue", pool)
 		}
 	}
-	if f.Bytes > f.FreeBytes {
-		return adminapi.NoRoom, "the disks that are left could not hold new standbys"
+	if LacksDisk(f) {
+		return adminapi.NoRoom, WhyNoDisk
 	}
 	if h, ok := worstNewHome(f, adminapi.Unproven); ok {
 		return adminapi.Unproven, fmt.Sprintf("%s would be asked for %d requests/s, and is known to be good for %d", h.Cell, h.Own+h.Adopts, h.Capacity)
@@ -173,14 +173,8 @@ func worstNewHome(f *adminapi.Forecast, among adminapi.Room) (_ adminapi.NewHome
 	}), true
 }
 
-// RoomForData judges only what a failover itself would add to the other cells: requests, and new standbys. Stranded spans
-// are down, and tasks do not run, whether or not their cell is failed over. A stale limit is no reason to leave a cell's keys down.
-func RoomForData(f adminapi.Forecast) (_ adminapi.Room, why string) {
-	f.Stranded, f.Pools, f.NewHomes = 0, nil, slices.Clone(f.NewHomes)
-	for i, h := range f.NewHomes {
-		if h.Stale {
-			f.NewHomes[i].Room = adminapi.Unproven
-		}
-	}
-	return judge(&f)
-}
+// WhyNoDisk describes a forecast of which LacksDisk holds.
+const WhyNoDisk = "the disks that are left could not hold new standbys"
+
+// LacksDisk reports whether the cells that are left could not store the lost one's copies.
+func LacksDisk(f *adminapi.Forecast) bool { return f.Bytes > f.FreeBytes }

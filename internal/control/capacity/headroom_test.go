@@ -130,27 +130,6 @@ func TestForecasts(t *testing.T) {
 	}
 }
 
-func TestAPastOverloadHoldsAFailoverBackForTenTimesItsLength(t *testing.T) {
-	for _, lasts := range []time.Duration{4 * time.Second, time.Hour} {
-		var e Estimate
-		now := time.Unix(0, 0)
-		roomAfter := func(d time.Duration, refusing bool) adminapi.Room {
-			uses := []cell.Use{{Requests: map[keyspace.TableID]int{7: 600}, BusyPercent: 100, Refusing: refusing, FreeBytes: 100}}
-			for end := now.Add(d); now.Before(end); now = now.Add(time.Second) {
-				e.Note(now, uses)
-			}
-			m, status := fourCells()
-			status.Cells[2].Load = e.Load(uses)
-			room, _ := RoomForData(Forecast(m, status)[0])
-			return room
-		}
-		got := []adminapi.Room{roomAfter(time.Minute, false), roomAfter(lasts, true), roomAfter(5*lasts, false), roomAfter(5*lasts, false), roomAfter(Window, true)}
-		if want := []adminapi.Room{"unproven", "no", "no", "unproven", "no"}; !slices.Equal(got, want) {
-			t.Errorf("around an overload of %v, the room was %v, and not %v", lasts, got, want)
-		}
-	}
-}
-
 func TestTheCartsOfASilentCellAreNotCountedTwice(t *testing.T) {
 	m, status := fourCells()
 	for i := range m.Spans {
@@ -160,8 +139,8 @@ func TestTheCartsOfASilentCellAreNotCountedTwice(t *testing.T) {
 	for _, c := range status.Cells[1:] { // Each has taken a third of its shoppers.
 		c.Load.RequestsPerS, c.Load.Copies[7], c.Load.Reached = 800, 800, true
 	}
-	if room, why := RoomForData(Forecast(m, status)[0]); room != adminapi.Fits {
-		t.Errorf("the room is %q: %s", room, why)
+	if f := Forecast(m, status)[0]; f.Room != adminapi.Fits {
+		t.Errorf("the room is %q: %s", f.Room, f.Why)
 	}
 }
 

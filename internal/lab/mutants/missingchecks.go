@@ -33,7 +33,7 @@ var MissingChecks = []MissingCheck{
 	without("order-flaps", leftAlone+"called_off", wasFenced, orderFile, "return fence.Cell == cellName", "return false"),
 	without("order-crosses-regions", leftAlone+"second_region", wasFenced, orderFile, "fences[0].Region != home.Region", "false"),
 	without("order-ignores-room", leftAlone+"no_room", wasFenced,
-		"internal/multicell/failoverpolicy/headroom.go", "room == adminapi.NoRoom", `room == ""`),
+		"internal/multicell/failoverpolicy/headroom.go", "capacity.LacksDisk(&f)", "false"),
 	without("order-ignores-standbys", "TestStoryAStandingOrderSparesACellThatRenewsWithItsStandbys", wasFenced,
 		"internal/multicell/directory/policy.go", "d.now-heard[c.Name]", `d.now-heard[""]`),
 

@@ -131,7 +131,7 @@ type membership struct {
 	destroyed  bool
 	lastTables []fleet.Table // Those of the fleet when it was destroyed.
 
-	overloaded bool // As far as a forecast of headroom can tell.
+	overloaded, outgrown bool // As far as a forecast of headroom can tell. An outgrown cell has more data than the fleet has free disk.
 
 	metadataLostAt time.Duration // When a fault took the metadata range's majority. Zero once it is healed.
 	leaseRefusals  int           // Requests that its nodes have refused for want of a lease.

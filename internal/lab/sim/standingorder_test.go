@@ -80,6 +80,10 @@ func TestStoryAStandingOrderFailsASilentCellOverWithin12Seconds(t *testing.T) {
 	for name, strike := range map[string]func(*scene){
 		"dead":    func(sc *scene) { sc.home.each((*machine).cutPower) },
 		"cut off": func(sc *scene) { sc.isolate(sc.home) },
+		"beside overloaded cells": func(sc *scene) {
+			sc.standby.overloaded, sc.third.overloaded = true, true
+			sc.home.each((*machine).cutPower)
+		},
 		"with the directory's leader": func(sc *scene) {
 			sc.home.each((*machine).cutPower)
 			sc.directory.cellLeader().cutPower()
@@ -163,9 +167,9 @@ func TestStoryAStandingOrderLeavesACellAlone(t *testing.T) {
 			})
 		},
 		"no room": func(sc *scene) {
-			sc.standby.overloaded = true
+			sc.home.outgrown = true
 			sc.mustHoldBack(sc.home, failoverpolicy.CodeNoRoom, cutPowerOf(sc.home))
-			sc.standby.overloaded = false
+			sc.home.outgrown = false
 			sc.expectFailed(sc.home)
 		},
 		"expired": func(sc *scene) {

@@ -34,8 +34,8 @@ func (h *headroom) refresh(t *actor.Task, fetch func(done func([]adminapi.Foreca
 	})
 }
 
-// objection refuses a failover that is known not to fit. A cell's capacity is estimated low until it has been reached, so
-// a load that is merely unproven goes ahead.
+// objection refuses a failover only for lack of disk. Requests need not fit, because a new home serves its own first, and
+// whatever it serves of the rest is more than a silent cell does. See journal/6770-the-standing-order-at-the-peak.md.
 func (h *headroom) objection(now time.Duration, home Home, withRegion bool) *adminapi.Error {
 	known := false
 	for _, f := range h.forecasts {
@@ -43,8 +43,8 @@ func (h *headroom) objection(now time.Duration, home Home, withRegion bool) *adm
 		if !applies || now-h.takenAt > forecastLasts {
 			continue
 		}
-		if room, why := capacity.RoomForData(f); room == adminapi.NoRoom {
-			return hold(CodeNoRoom, "there is no room: %s", why)
+		if capacity.LacksDisk(&f) {
+			return hold(CodeNoRoom, "there is no room: %s", capacity.WhyNoDisk)
 		}
 		known = true
 	}

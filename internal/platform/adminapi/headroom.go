@@ -24,7 +24,6 @@ type Load struct {
 	// Otherwise that is an estimate, and errs low.
 	CapacityPerS int  `json:"capacity_per_s"`
 	Reached      bool `json:"capacity_reached"`
-	Stale        bool `json:"capacity_stale,omitempty"` // Those refusals were brief, for how long ago they were.
 
 	Copies    map[uint32]int      `json:"requests_by_copy,omitempty"` // A second, by the cell's own IDs.
 	FreeBytes uint64              `json:"free_bytes"`                 // On the disks of its storage nodes.
@@ -85,5 +84,4 @@ type NewHome struct {
 	Adopts   int    `json:"adopts_per_s"`
 	Capacity int    `json:"capacity_per_s"`
 	Room     Room   `json:"room"`
-	Stale    bool   `json:"capacity_stale,omitempty"` // It has NoRoom only by a limit that is stale. See Load.
 }

@@ -25,7 +25,7 @@ itself, once nobody has heard from it for that long. That can lose writes, just 
 be more than that.
 
 It leaves a cell alone if the loss is unknown or larger, if the cell still renews
-its leases, or if the others have no room. "status" then says why. Once it has
+its leases, or if the others lack disk space. "status" then says why. Once it has
 fenced a cell, it covers only the others of that region, until you fail the cell back.
 
 With --not-restored, give your standing word that no data folder or machine will be
