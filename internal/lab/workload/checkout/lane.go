@@ -173,10 +173,13 @@ func (l *lane) send(e *errand) {
 	if e.WaitRemote {
 		e.track = l.untracked // Its wait is no stall of its range's.
 	} else if e.purpose.writes() {
-		id := l.target.RangeOf(e.Key)
+		id, before := l.target.RangeOf(e.Key), e.track
 		if e.track = l.tracks[id]; e.track == nil {
 			e.track = l.stalls.track(id)
 			l.tracks[id] = e.track
+		}
+		if before != nil && before != e.track {
+			e.track.Adopt(before, e.due, l.now())
 		}
 	}
 	if l.tills != nil {

@@ -42,6 +42,14 @@ func (t *Track) Failed(due, at time.Duration) { t.wait(t.slot(due), t.slot(at)+1
 // Absent records that the range did not exist at a time. That ends its gap, unless a request was still waiting for it.
 func (t *Track) Absent(at time.Duration) { t.absent.set(t.slot(at), t.slot(at)+1) }
 
+// Adopt takes over a request that was due at one time, and has waited for another range until now. What that range
+// answered meanwhile counts here too. Otherwise a range that has just been split off would seem to have been silent since then.
+func (t *Track) Adopt(from *Track, due, now time.Duration) {
+	for i := t.slot(due) / 64; i <= t.slot(now)/64; i++ {
+		t.succeeded[i].Or(from.succeeded[i].Load())
+	}
+}
+
 // wait skips what an earlier long wait has marked. Otherwise the further behind a
 // load fell, the more each of its answers would cost, and it would never catch up.
 func (t *Track) wait(first, end int) {

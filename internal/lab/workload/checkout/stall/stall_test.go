@@ -62,6 +62,19 @@ func TestGaps(t *testing.T) {
 	}
 }
 
+func TestARangeThatWasSplitOffIsStalledOnlyIfItsParentWas(t *testing.T) {
+	parent, child := NewTrack(10*time.Second), NewTrack(10*time.Second)
+	parent.Succeeded(1000*ms, 1000*ms)
+	parent.Succeeded(1500*ms, 1500*ms)
+	parent.Failed(900*ms, 5000*ms)
+	child.Adopt(parent, 900*ms, 5000*ms)
+	child.Succeeded(900*ms, 5010*ms)
+	want := []Gap{{900 * ms, 100 * ms}, {1000 * ms, 500 * ms}, {1500 * ms, 3510 * ms}}
+	if got := slices.Collect(child.Gaps()); !slices.Equal(got, want) {
+		t.Errorf("gaps = %v, want %v", got, want)
+	}
+}
+
 func BenchmarkFiveMinutesBehind(b *testing.B) {
 	track := NewTrack(time.Hour)
 	for due := time.Duration(0); b.Loop(); due = (due + ms) % time.Minute {
