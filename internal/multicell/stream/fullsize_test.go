@@ -39,6 +39,8 @@ type model struct {
 	refuses  func(kv.Command) bool // Optional.
 	queueing time.Duration         // What each command inside the standby waits, apart from calls.
 
+	connecting time.Duration // From a node's first command for the other cell until any leaves.
+
 	valueSize        int // Zero for 100 bytes.
 	written, applied int
 	linkBytes        int
@@ -116,6 +118,7 @@ type modelNode struct {
 	busy      time.Duration
 	commands  int
 	outbox    []func()
+	connected time.Duration // Zero until it has begun to connect.
 }
 
 func newModel(ranges int) *model {
@@ -210,6 +213,12 @@ func (n *modelNode) Exec(cell string, cmd kv.Command, _ time.Duration, done func
 	outward := delay
 	if cell == "standby" && cmd.Ops[0].Kind != kv.Call {
 		outward += n.queueing
+	}
+	if far == 1 && n.connected == 0 {
+		n.connected = n.now + n.connecting
+		outward += n.connecting
+	} else if far == 1 && n.now < n.connected {
+		outward += n.connected - n.now + 2*modelFarDelay // TCP starts slowly, so the first answer comes alone.
 	}
 	n.outbox = append(n.outbox, func() { n.at(n.busyUntil+outward, func() { n.serve(cell, cmd, reply) }) })
 }

@@ -146,7 +146,8 @@ func (r *receiver) divideMember(t *actor.Task, m *member, wanted int) {
 	pieces := t.Pieces(r.receiverSet.config.Cell, m.Bounds)
 	count := min(wanted, len(pieces))
 	gainsNothing := count == 1 && m.ranges() < r.receiverSet.config.PartitionRanges
-	if gainsNothing || count <= len(m.partitions) || !r.hasOwnRanges(t, m) {
+	// Dividing again drops all that the workers have received, which a few more would not make up for.
+	if gainsNothing || count < max(1, 2*len(m.partitions)) || !r.hasOwnRanges(t, m) {
 		return
 	}
 	var partitions []*partition

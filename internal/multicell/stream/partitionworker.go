@@ -166,7 +166,6 @@ func (d *ReceiverSet) startWorker(t *actor.Task, id uint64, a *assignment) error
 	r.record.Value.Serial, r.record.Value.Number = a.Serial, a.Number
 	r.home, r.opened, r.applied.Watermark = a.Home, true, a.Watermark
 	r.pace.limit = maxLimit
-	r.pace.inherit(a.Received, t.Now())
 	if err := cmp.Or(r.landmarks.byRange.load(a.Landmarks, nil), r.receipts.load(a.Receipts, nil), r.firstWrites.addEncoded(a.FirstWrites, a.ForgottenWrite)); err != nil {
 		return err
 	}
@@ -185,8 +184,25 @@ func (d *ReceiverSet) startWorker(t *actor.Task, id uint64, a *assignment) error
 	w.member = r.admit(w.task, a.Member)
 	r.members = []*member{w.member}
 	r.rouse(t)
-	w.task.Go(r.keepPulling)
+	w.task.Go(func(t *actor.Task) {
+		if a.Received > baseWindow {
+			w.connect(t)
+		}
+		r.pace.inherit(a.Received, t.Now())
+		r.keepPulling(t)
+	})
 	return nil
+}
+
+// connect sends each of the home's ranges a pull that fetches nothing. A node's first one takes about eight round trips. If the
+// window had to outlast those, it would close, and the link would seem so narrow that the span was given back. See journal/6760.
+func (w *worker) connect(t *actor.Task) {
+	asking := t.Go(func(t *actor.Task) {
+		t.Until(actor.Forever, func() bool { return len(w.member.feeds) > 0 })
+		actor.Each(t, w.member.feeds, func(t *actor.Task, f *feed) { w.homeHasLost(t, w.member, *f) })
+	})
+	defer asking.Stop()
+	t.Until(maxStrideTrip, asking.Ended)
 }
 
 func (w *worker) serve(t *actor.Task, req *workerRequest, news *workerNews) error {

@@ -55,6 +55,26 @@ func TestAWorkerThatFailsIsReplacedAlone(t *testing.T) {
 	}
 }
 
+// A node's first pull waits for eight round trips: to connect to any node of the home, to ask who leads, and to connect again.
+func TestWorkersThatMustFirstConnectKeepTheirSpan(t *testing.T) {
+	m := newModel(4)
+	defer m.close()
+	m.run(time.Second, 10)
+	m.valueSize, m.connecting = 20_000, 800*time.Millisecond
+	const writesPerSecond = 2000
+	for began := m.now; len(m.workers()) == 0; m.run(10*time.Millisecond, writesPerSecond) {
+		if m.now-began > 3*divideAfter {
+			t.Fatal("the span has no workers")
+		}
+	}
+	first := m.workers()
+	m.run(divideAfter, writesPerSecond)
+	if lag := slices.Max(m.run(time.Second, writesPerSecond)); lag > time.Second || !slices.Equal(m.workers(), first) {
+		t.Errorf("the lag is %v, and the workers %v have become %v", lag, first, m.workers())
+	}
+	m.mustCatchUp(t)
+}
+
 // That is how a worker fails on full disks.
 func TestAReceiverTakesASpanBackFromWorkersThatCannotStore(t *testing.T) {
 	m := newModelOfFourWorkers(t)
