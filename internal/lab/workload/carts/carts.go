@@ -93,8 +93,8 @@ func (c *Config) Validate() error {
 		return bad("a copy's number is between 1 and the number of copies")
 	case (c.Copies > 1) != (c.Run != ""):
 		return bad("copies need a run name to share, and a single run takes none")
-	case c.Copies > 1 && c.Holds+c.Cancels > 0:
-		return bad("copies cannot hold or cancel carts")
+	case c.Copies > 1 && c.Flash > 0 && c.Holds+c.Cancels > 0: // One copy cannot tell when another's units were free.
+		return bad("copies that sell the flash item cannot hold or cancel carts")
 	}
 	return nil
 }
