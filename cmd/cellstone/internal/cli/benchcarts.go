@@ -77,6 +77,9 @@ func (a *app) benchCarts(ctx context.Context, b *cartsBench, file string) (err e
 	if b.Cells, err = a.prepareInventory(ctx, adminapi.InventorySpec{Name: b.Inventory, Shards: b.shards}); err != nil {
 		return err
 	}
+	if b.Durable, err = a.isDurable(ctx, b.Inventory); err != nil {
+		return err
+	}
 	if b.Copies > 1 {
 		b.Cells = a.cellOfCopy(b.Cells, b.Copy)
 	}
@@ -136,6 +139,15 @@ func (a *app) prepareInventory(ctx context.Context, spec adminapi.InventorySpec)
 		return nil, err
 	}
 	return cellsOf(nodes, finder.Token), nil
+}
+
+func (a *app) isDurable(ctx context.Context, name string) (durable bool, err error) {
+	err = a.ask(ctx, func(ctx context.Context, node contact) error {
+		tables, err := node.Tables(ctx)
+		durable = slices.ContainsFunc(adminapi.InventoriesOf(tables), func(s adminapi.InventorySpec) bool { return s.Name == name && s.WaitRemote })
+		return err
+	})
+	return durable, err
 }
 
 // cellOfCopy returns the cell of the first address. If none was given, the copies go round the cells.

@@ -11,10 +11,16 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 )
 
 // checkBooks waits for every shard to answer and be open.
 func (s *sale) checkBooks(ctx context.Context, result *Result) error {
+	if s.Durable {
+		if err := s.eachStep(ctx, 1, s.findHomes); err != nil {
+			return err
+		}
+	}
 	if err := s.eachStep(ctx, len(s.carts), func(ctx context.Context, i int) error { return s.readBack(ctx, &s.carts[i]) }); err != nil {
 		return err
 	}
@@ -48,6 +54,20 @@ func (s *sale) checkBooks(ctx context.Context, result *Result) error {
 		}
 		return err
 	})
+}
+
+func (s *sale) findHomes(ctx context.Context, _ int) error {
+	ranges, err := s.clients[0].Table(inventory.Carts.Name(s.Inventory)).Ranges(ctx)
+	for _, r := range ranges {
+		s.homes = append(s.homes, r.Cell)
+	}
+	return err
+}
+
+// mayBeDropped reports whether a cart's shard is durable, and has left its cell.
+func (s *sale) mayBeDropped(c *cart) bool {
+	id, err := inventory.ParseCartID(c.id)
+	return s.Durable && err == nil && !slices.Contains(s.homes, id.Cell)
 }
 
 func (s *sale) checkItem(ctx context.Context, inv *client.Inventory, item string, sold int64) error {
@@ -106,6 +126,9 @@ func (s *sale) possibleStates(c *cart, now time.Duration) (states []client.CartS
 	}
 	if slices.Contains(states, client.CartHeld) && s.mayHaveExpired(c, now) {
 		states = append(states, client.CartExpired)
+	}
+	if slices.Contains(states, client.CartHeld) && s.mayBeDropped(c) {
+		states = append(states, "")
 	}
 	if c.cancelSent {
 		states = append(states, client.CartCanceled)

@@ -21,6 +21,7 @@ type Cell struct {
 // Config shapes a run.
 type Config struct {
 	Inventory string // It must exist. Each run adds items of its own.
+	Durable   bool   // It is, so a failover may drop its last holds.
 	Cells     []Cell
 
 	Rate     float64 // Carts a second, in all.

@@ -60,6 +60,21 @@ func TestCopiesBalanceTheItemsThatTheyShare(t *testing.T) {
 	}
 }
 
+func TestOnlyADurableShardThatHasLeftItsCellMayDropAHold(t *testing.T) {
+	held := cart{held: true, failure: &client.Error{Outcome: client.ErrUnknown}}
+	for _, c := range []struct {
+		cart          cart
+		cell          string
+		durable, want bool
+	}{{held, "west-1", true, true}, {held, "east-1", true, false}, {held, "west-1", false, false}, {cart{held: true}, "west-1", true, false}} {
+		s := sale{Config: Config{Durable: c.durable}, homes: []string{"east-1"}}
+		c.cart.id = c.cell + "/664b3df2b3347-3df1f7d9224332a9"
+		if states := s.possibleStates(&c.cart, 0); slices.Contains(states, "") != c.want {
+			t.Errorf("%+v may be %q", c, states)
+		}
+	}
+}
+
 // Each case changes the record of a true sale, as if the fleet had given that answer.
 func TestTheBooksShowEachKindOfWrongAnswer(t *testing.T) {
 	cfg := DefaultConfig()
