@@ -21,6 +21,11 @@ Backups and backfills leave out a record that has been replaced, since they put 
 
 A resumed restore disowns only while the tables are still empty. So it spares the ids that clients have used meanwhile.
 
+## Own ids that name no table
+
+[6212](6212-the-other-suspected-wrong-answers.md) left out of a restore the own ids that shared tables had stored under `8defe093`, so a retry was applied twice. A whole restore now gives them to each group that takes one of their group's tables, as lapsed, and a retry is answered unknown.
+Their first answer would be wrong if the table had been dropped since. A restore of one table, or into a table that is not shared, still leaves them out. That concerns only backups from the 13 hours after the upgrade.
+
 ## What remains
 
 - If a restore is interrupted while it disowns, and clients write before it is resumed, the rest is not disowned. The manual says to start clients afterwards.

@@ -63,9 +63,19 @@ func (k Keyed) WithOwnIDMoved(from, to sharedtable.Owner) Keyed {
 	retry, _ := parseOwnID(k.Value)
 	h, answer := splitRecord(retry.Record)
 	retry.ID.Session = to.Stored(from.Given(retry.ID.Session))
-	if from.Name != to.Name {
-		h.salt, h.lapses = sharedtable.Salt(to.Name), 1
+	h.salt = sharedtable.Salt(to.Name)
+	retry.Record = append(h.append(nil), answer.Rest()...)
+	if k.Value = AppendRetry(nil, &retry); from.Name != to.Name {
+		return k.WithOwnIDLapsed()
 	}
+	return k
+}
+
+// WithOwnIDLapsed returns the row of an ID as one whose repeat is answered unknown.
+func (k Keyed) WithOwnIDLapsed() Keyed {
+	retry, _ := parseOwnID(k.Value)
+	h, answer := splitRecord(retry.Record)
+	h.lapses = 1
 	retry.Record = append(h.append(nil), answer.Rest()...)
 	k.Value = AppendRetry(nil, &retry)
 	return k
