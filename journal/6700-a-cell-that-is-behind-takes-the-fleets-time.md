@@ -45,6 +45,8 @@ A backup stores the date beside its cut, by the lead of the range that set the c
 Many stories put a restored cell's clocks back, in order to reuse versions. The other cells would now put that right, and the stories would test nothing. So they call `setTimeBack`, under which no other cell vouches for its time.
 The random faults do that for half of their steps back. `TestStoryVersionsRiseThoughTheNewHomesClocksAreBehind` has an operator accept the step. One case of `TestOtherCellsSettleTheTimeOfACellThatStarts` demanded the old doubt.
 
+A second reading of 6210's changes to tests found each as strict as before. But `TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay`, which it did not change, had become weaker: its steps of 30 s ahead were held off. An operator now accepts them too.
+
 ## What cannot be known
 
 - A cell that stands alone, or a fleet whose clocks are all behind, dates by those clocks. So does a confirmed cell whose monotonic clocks stopped too, since it asks nobody.
@@ -54,3 +56,4 @@ The random faults do that for half of their steps back. `TestStoryVersionsRiseTh
 
 - A caller whose clock is ahead, by less than the 30 s at which it is corrected, makes a hold end that much late.
 - A cut-off that is converted is as early as its lag is overstated.
+- Since 6210, the random faults no longer move a whole cell's time ahead, because the other cells refute each step. An operator should accept half of them.

@@ -75,12 +75,20 @@ func TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.part(sc.home, sc.standby)
 		cutAt := sc.now
+		mustBeDead := func() {
+			dead := sc.now - cutAt
+			sc.must(sc.serve(sc.read(true)).Lag >= dead && sc.serve(sc.write()).Lag >= dead, "a lag was below %v", dead)
+		}
 		for _, skew := range []time.Duration{0, -30 * time.Second, 30 * time.Second} {
 			sc.standby.setTimeBack(-skew)
 			sc.home.setTimeBack(skew)
 			sc.wait(2 * time.Second)
-			dead := sc.now - cutAt
-			sc.must(sc.serve(sc.read(true)).Lag >= dead && sc.serve(sc.write()).Lag >= dead, "a lag was below %v", dead)
+			mustBeDead()
+			if skew != 0 { // A cell's time does not follow such a step ahead by itself.
+				sc.standby.misleadOperator(skew, 2*time.Second)
+				sc.home.misleadOperator(-skew, 2*time.Second)
+				mustBeDead()
+			}
 		}
 		sc.standby.setTimeBack(time.Minute)
 		powerCycle(sc.standby)
