@@ -25,6 +25,11 @@ A cut-off proves nothing if the two copies followed different disks of the home.
   Every key that had been rewritten was then listed. The list now goes by the cut-off, as the old home's does.
 - An unfinished copy lacks most keys, so they would all be `maybe_deleted`. It now speaks only for the keys that its backfill may have reached.
 
+## A replaced standby that was behind
+
+An independent test of keepers found the opposite fault. A standby that was replaced just before a failover was kept although it had less than the new home, and its salvage called six keys `maybe_deleted` that it had never had.
+The cut-off of a keeper's tail had passed for a sign of a restore, and nothing compared the copy's end with the cut-off. Its cell now reports that end, and the same rule frees it.
+
 ## Cost
 
 A failover during a backfill can leave `unsalvaged` in a second cell. If the old home has been forgotten before that cell returns, the cut-off is gone, and the list has every key that has been rewritten.
@@ -33,3 +38,5 @@ A failover during a backfill can leave `unsalvaged` in a second cell. If the old
 
 The directory may never hear that report, if the restored home is cut off from it until its failover. If no mark shows the restore either, and the copy's cell cannot reach that home, the copy is freed.
 No standby had those writes, so the assumptions already give them up.
+
+A copy that really had more can still list as `maybe_deleted` a key that a later home created, and that was rewritten after a second failover. A row records only that it is older than the last one.

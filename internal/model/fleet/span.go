@@ -254,7 +254,8 @@ type RetiredCopy struct {
 	// History has the home's entries that an Unchecked copy had not acknowledged. It is Ahead if it has any others.
 	History History `json:"history,omitempty"`
 
-	// Certain says that an Unchecked copy will be kept whatever the check finds, which only tells what to list.
+	// Certain says that an Unchecked copy may have writes that the span lacks even if its home had them all. Only a
+	// failover's cut-off can then free it.
 	Certain bool `json:"certain,omitempty"`
 
 	// Provisional says that an Unchecked copy awaits its home's FinalFigure. Its BoundaryEntries cover all that it could have.

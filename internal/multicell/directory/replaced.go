@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -86,10 +87,8 @@ func (d *draft) takeFigure(s fleet.Span, i int) {
 	case !figure.AwaitsSuccessor:
 		d.orderCheck(s, i, r, figure)
 	case !failedOver || !failover.CutKnown: // The successor may yet catch up, or say where it stopped.
-	case failover.Cut > figure.SentToSuccessor: // The successor has followed other disks of the home.
+	case cmp.Or(failover.StreamedTo, failover.Cut) > figure.SentToSuccessor: // The successor has followed other disks of the home.
 		d.keepRetiredCopy(s, i, r.Checked(0))
-	case len(figure.History) == 0:
-		d.keepRetiredCopy(s, i, beyondCut(s, r))
 	default:
 		r.Certain = true
 		d.orderCheck(s, i, r, figure)
@@ -112,13 +111,22 @@ func (d *draft) takeCheck(s fleet.Span, i int) {
 	report := d.account(s, r.Cell)
 	switch ahead, checked := report.Ahead[r.Table]; {
 	case !checked:
+	case ahead && r.Certain && len(r.History) == 0: // Its end is unknown, but its home had all that it had.
+		d.keepRetiredCopy(s, i, beyondCut(s, r))
 	case ahead:
 		d.keepRetiredCopy(s, i, r.Checked(report.Unseen[r.Table]))
-	case r.Certain:
+	case r.Certain && !failoverKeptAll(s, r, report.Reached[r.Table]):
 		d.keepRetiredCopy(s, i, beyondCut(s, r))
 	case d.reportsOpen(s): // The check may come long after the figure, and the home may have gone back meanwhile.
 		d.freeRetiredCopy(s, i)
 	}
+}
+
+// failoverKeptAll reports whether a replaced standby, which had nothing but what its home had, ended within the cut-off of that
+// home's failover.
+func failoverKeptAll(s fleet.Span, r fleet.RetiredCopy, reached kv.Timestamp) bool {
+	cut, known := s.FirstCutSince(r.Epoch)
+	return known && s.WentBackIn <= r.Epoch && reached != 0 && cut.KeepsAllUpTo(reached)
 }
 
 // beyondCut is for a replaced standby that had nothing but what its home had, and whose successor was promoted before it had
