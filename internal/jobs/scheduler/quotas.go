@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
@@ -8,27 +10,51 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
-// This file carries the messages about quotas, which engine/team.go describes.
+// This file carries the messages about quotas, which engine/team.go describes. A cell gets more of a quota only once a
+// majority of the cells that hold jobs have noted its claim. Any two majorities share a cell, which tells each bidder of
+// the other's claim even if those two cannot reach each other. See journal/6750-a-quota-holds-across-a-cut.md.
 
 const (
-	// quotaPatience is how long a cell that does not answer holds the others up. Its last answer then stands for it.
+	// quotaPatience is how long a new scheduler waits for its own shards, and for the cells that have yet to answer it.
 	quotaPatience = 3 * time.Second
 
 	// bidBackoff is the longest pause after a bid that has met another.
 	bidBackoff = 400 * time.Millisecond
+
+	// Claims are not stored, so they are repeated for the other cells' new schedulers.
+	repeatClaimsEvery = 5 * time.Second
+
+	// The claims of a cell that has been failed over count until its standbys have had the time to make them their own.
+	failedClaimsLast = 5 * time.Second
 )
+
+type bidRequest struct {
+	Cell   string        `json:"cell"`
+	Claims engine.Claims `json:"claims,omitempty"`
+	Silent []string      `json:"silent,omitempty"` // The cells that the bidder does not expect to answer.
+}
+
+type bidReply struct {
+	Holdings map[string]engine.Holding `json:"holdings,omitempty"` // By team.
+	Noted    map[string]engine.Claims  `json:"noted,omitempty"`    // The last claims of the silent cells.
+}
 
 // A bidder gets the cell its share of the teams' quotas.
 type bidder struct {
 	*Scheduler
-	last         map[string]map[string]engine.Holding // By cell, and then by team.
-	failingSince map[string]time.Duration             // By cell.
+	told   engine.Claims
+	toldAt time.Duration
+	heard  bool     // By a majority.
+	missed []string // The cells that did not answer then.
+
+	openAt   time.Duration            // When all the cell's shards were last seen to be open.
+	activeAt map[string]time.Duration // When each cell was last seen not to have been failed over.
 }
 
 func (s *Scheduler) keepBidding(t *actor.Task) {
-	b := bidder{s, map[string]map[string]engine.Holding{}, map[string]time.Duration{}}
+	b := &bidder{Scheduler: s, openAt: s.started, activeAt: map[string]time.Duration{}}
 	for {
-		t.Until(actor.Forever, s.core.WaitsForQuota)
+		t.Until(actor.Forever, s.core.HasQuotas)
 		t.Until(shareEvery, s.core.CanBid)
 		pause := placePause
 		if !b.bid(t) {
@@ -39,57 +65,107 @@ func (s *Scheduler) keepBidding(t *actor.Task) {
 }
 
 // bid reports whether the cell got all that it asked for.
-func (b bidder) bid(t *actor.Task) bool {
-	b.board(t).Bid()
-	defer b.core.EndBid()
-	var cells []string
-	for _, c := range b.shardRoutes.fleet.Cells {
-		if c.Duty == fleet.Failed { // Its tasks now count at their new homes.
-			delete(b.last, c.Name)
-		} else if c.Name != b.config.Name && (t.Now()-b.started < quotaPatience || !b.shardRoutes.isGone(c.Name, t.Now())) {
-			cells = append(cells, c.Name)
-		}
-	}
-	informed := b.excuses(t, b.config.Name, b.allOpen())
-	actor.Each(t, cells, func(t *actor.Task, name string) {
-		holdings, err := actor.Call[map[string]engine.Holding](t, actor.CellLeader(name), MethodHoldings, nil, patience)
-		if b.forgetBids(name); err == nil {
-			b.last[name] = holdings
-		}
-		informed = b.excuses(t, name, err == nil) && informed
-	})
-	if !informed {
+func (b *bidder) bid(t *actor.Task) bool {
+	if b.allOpen() {
+		b.openAt = t.Now()
+	} else if t.Now()-b.openAt < quotaPatience {
 		return false
 	}
-	sums := map[string]engine.Holding{}
-	for _, holdings := range b.last {
-		for team, h := range holdings {
-			sums[team] = sums[team].Plus(h)
-		}
+	claims := b.board(t).Bid()
+	defer func() { b.core.EndBid(b.heard) }()
+	if !b.core.WaitsForQuota() && maps.Equal(claims, b.told) && t.Now()-b.toldAt < repeatClaimsEvery {
+		return true
 	}
-	for name := range b.last {
-		b.forgetBids(name)
+	b.told, b.toldAt = claims, t.Now()
+	others, failed := b.otherCells(t.Now())
+	replies, complete := b.ask(t, others, claims)
+	if !complete {
+		return false
 	}
-	contended := b.board(t).Settle(sums)
+	b.heard = b.isMajority(replies)
+	contended := b.board(t).Settle(b.sum(replies, slices.Concat(b.missed, failed)), b.heard)
 	t.Until(shareEvery, func() bool { return !b.core.Stirred() })
 	return !contended
 }
 
-// forgetBids leaves of a cell's answer what still holds if it falls silent.
-func (b bidder) forgetBids(cellName string) {
-	for team, h := range b.last[cellName] {
-		b.last[cellName][team] = engine.Holding{Used: h.Used, Services: h.Services, Kept: h.Used, Claimed: h.Used}
+// otherCells returns apart those that have just been failed over.
+func (b *bidder) otherCells(now time.Duration) (others, failed []string) {
+	for _, c := range b.shardRoutes.fleet.Cells {
+		switch {
+		case c.Name == b.config.Name:
+		case c.Duty != fleet.Failed:
+			others, b.activeAt[c.Name] = append(others, c.Name), now
+		case now-b.activeAt[c.Name] < failedClaimsLast:
+			failed = append(failed, c.Name)
+		default:
+			delete(b.claims, c.Name)
+		}
 	}
+	return others, failed
 }
 
-// excuses reports whether a cell's holdings are known, or have been unknown for too long to wait for.
-func (b bidder) excuses(t *actor.Task, cellName string, known bool) bool {
-	if _, failing := b.failingSince[cellName]; known {
-		delete(b.failingSince, cellName)
-	} else if !failing {
-		b.failingSince[cellName] = t.Now()
+// ask tells some cells of this one's claims. The replies are complete if they speak of every cell that has sent none.
+func (b *bidder) ask(t *actor.Task, cells []string, claims engine.Claims) (replies map[string]bidReply, complete bool) {
+	gone := func(name string) bool {
+		return t.Now()-b.started >= quotaPatience && b.shardRoutes.isGone(name, t.Now())
 	}
-	return known || t.Now()-b.failingSince[cellName] >= quotaPatience
+	req := bidRequest{Cell: b.config.Name, Claims: claims}
+	for _, name := range cells {
+		if gone(name) || slices.Contains(b.missed, name) {
+			req.Silent = append(req.Silent, name)
+		}
+	}
+	replies = map[string]bidReply{}
+	actor.Each(t, slices.DeleteFunc(slices.Clone(cells), gone), func(t *actor.Task, name string) {
+		if reply, err := actor.Call[bidReply](t, actor.CellLeader(name), methodBid, req, patience+b.shardRoutes.RoundTrip(name)); err == nil {
+			replies[name] = reply
+		}
+	})
+	b.missed = slices.DeleteFunc(slices.Clone(cells), func(name string) bool { _, answered := replies[name]; return answered })
+	return replies, !slices.ContainsFunc(b.missed, func(name string) bool { return !slices.Contains(req.Silent, name) })
+}
+
+func (b *bidder) isMajority(replies map[string]bidReply) bool {
+	silent := 0
+	for name := range b.shardRoutes.homed {
+		if _, answered := replies[name]; !answered && name != b.config.Name {
+			silent++
+		}
+	}
+	return silent == 0 || 2*silent < len(b.shardRoutes.homed)
+}
+
+// sum adds up what the other cells hold, by team. A silent one counts with the most that anybody has noted of it.
+func (b *bidder) sum(replies map[string]bidReply, silent []string) map[string]engine.Holding {
+	sums := map[string]engine.Holding{}
+	add := func(holdings map[string]engine.Holding) {
+		for team, h := range holdings {
+			sums[team] = sums[team].Plus(h)
+		}
+	}
+	for _, reply := range replies {
+		add(reply.Holdings)
+	}
+	for _, name := range silent {
+		noted := []engine.Claims{b.claims[name]}
+		for _, reply := range replies {
+			noted = append(noted, reply.Noted[name])
+		}
+		add(engine.HoldingsBehind(noted))
+	}
+	return sums
+}
+
+func (s *Scheduler) answerBid(t *actor.Task, req bidRequest) (reply bidReply, err error) {
+	s.claims[req.Cell] = req.Claims
+	if reply.Holdings, err = s.holdings(t, struct{}{}); err != nil {
+		return reply, err
+	}
+	reply.Noted = map[string]engine.Claims{}
+	for _, name := range req.Silent {
+		reply.Noted[name] = s.claims[name]
+	}
+	return reply, nil
 }
 
 func (s *Scheduler) holdings(t *actor.Task, _ struct{}) (map[string]engine.Holding, error) {

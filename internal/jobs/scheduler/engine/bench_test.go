@@ -83,9 +83,9 @@ func (r *rig) placeAll(calls []job.CheckIn) (started int) {
 	for r.Stirred() {
 		if r.Place(); r.CanBid() { // No other cell has any of the quota.
 			r.Bid()
-			r.Settle(nil)
+			r.Settle(nil, true)
 			r.Place()
-			r.EndBid()
+			r.EndBid(true)
 		}
 	}
 	for more := 1; more > 0; started += more {

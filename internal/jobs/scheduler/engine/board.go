@@ -53,6 +53,7 @@ type Board struct {
 	teams                 map[string]*team
 	capacity              job.Resources // Of the live nodes, at the last pass.
 	waitsForQuota, canBid bool
+	unheard               bool // No majority of the cells has heard of the last bid.
 
 	holds     []hold        // Of the last pass.
 	revisitAt time.Duration // When a line may begin to preempt.

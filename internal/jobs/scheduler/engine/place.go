@@ -94,7 +94,9 @@ func (p *pass) place(l *line) (offered, stuck bool) {
 	}
 	switch {
 	case c == nil && preemption == nil:
-		p.holdOpen(l)
+		if p.holdOpen(l); l.rerun && !l.Preemptible {
+			l.team.keepQuota(l)
+		}
 		return false, true
 	case b.needsBid(l):
 		p.keepFor(l)
@@ -276,6 +278,9 @@ func (b *Board) explain(l *line) string {
 	}
 	if l.overQuota {
 		return l.explainQuota()
+	}
+	if b.unheard && l.team.waits > 0 && !l.stuck {
+		return fmt.Sprintf("%s can get no more of the quota of team %s while most cells do not answer", b.cell, l.Team)
 	}
 	var counts [len(rejections)]int
 	var why []string

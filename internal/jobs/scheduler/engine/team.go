@@ -10,8 +10,8 @@ import (
 
 // A team's quota holds for the whole fleet, and no cell owns it. A cell that has tasks to start bids for their share, and
 // only then asks the others what they hold or have bid for. It may use its bid as far as the sum is within the quota. Of two
-// cells that bid at once, at least one hears of the other. What a cell has not used after a pass is free again.
-// See journal/6601-teams.md.
+// cells that bid at once, at least one hears of the other. A cell needs no bid to use again what its tasks have just had.
+// It gives back what it does not use, unless it is cut off and could not get that again. See journal/6601-teams.md.
 
 // A team is what one cell knows of one. The jobs that name none are a team too, with no quota.
 type team struct {
@@ -20,10 +20,10 @@ type team struct {
 
 	quota          job.Quota
 	elsewhere      Holding       // The sum over the other cells, when they were last asked.
-	bid, allowance job.Resources // Both include used.
+	bid, allowance job.Resources // Both include used. The other cells count this one with its allowance at least.
 
 	// These are from the last pass.
-	kept    job.Resources // For tasks that wait for a timer.
+	kept    job.Resources // See Holding.
 	waits   int           // As in a Holding.
 	atQuota bool          // That line waits for more than a bid.
 }
@@ -31,12 +31,27 @@ type team struct {
 // A Holding is what one cell has of a team's quota.
 type Holding struct {
 	Used     job.Resources `json:"used"`
-	Services job.Resources `json:"services"` // A part of Used.
-	Kept     job.Resources `json:"kept"`     // Used, and what is kept for tasks that wait for a timer.
-	Claimed  job.Resources `json:"claimed"`  // Kept, and what the cell has bid for.
+	Services job.Resources `json:"services,omitzero"` // A part of Used.
+	Kept     job.Resources `json:"kept"`              // Used, and what is kept for tasks that wait for a timer, or have lost their node.
+	Claimed  job.Resources `json:"claimed"`           // Kept, and what the cell is allowed or has bid for.
 
 	// Waits is one more than the urgency of the first task that waits for quota, or zero.
 	Waits int `json:"waits,omitempty"`
+}
+
+// Claims are the most that one cell may have of each team's quota.
+type Claims map[string]job.Resources
+
+// HoldingsBehind returns the most that a cell can hold, of which others have noted some claims.
+func HoldingsBehind(noted []Claims) map[string]Holding {
+	holdings := map[string]Holding{}
+	for _, claims := range noted {
+		for name, claim := range claims {
+			most := greater(holdings[name].Claimed, claim)
+			holdings[name] = Holding{Used: most, Kept: most, Claimed: most}
+		}
+	}
+	return holdings
 }
 
 // Plus sums up two cells' holdings.
@@ -55,7 +70,7 @@ func (b *Board) learnQuotas() {
 	for name, t := range b.teams {
 		quota := b.policy.Quotas[name]
 		if quota.Limit() != t.quota.Limit() {
-			t.allowance, b.stirred = job.Resources{}, true
+			t.allowance, b.stirred = t.used, true
 		}
 		t.quota = quota
 	}
@@ -124,12 +139,15 @@ func (b *Board) needsBid(l *line) bool {
 	return true
 }
 
-// keepQuota is for a line whose tasks wait for a timer.
+// keepQuota is for a line whose tasks wait for a timer, or have run and find no room.
 func (t *team) keepQuota(l *line) {
 	if t.limited() {
 		t.kept = plus(t.kept, times(l.Needs, min(len(l.tasks), timesIn(t.left(), l.Needs))))
 	}
 }
+
+// HasQuotas reports whether any team has one.
+func (b *Board) HasQuotas() bool { return len(b.policy.Quotas) > 0 }
 
 // WaitsForQuota reports whether any task does, so that the other cells should be asked now and then.
 func (b *Board) WaitsForQuota() bool { return b.waitsForQuota }
@@ -137,9 +155,9 @@ func (b *Board) WaitsForQuota() bool { return b.waitsForQuota }
 // CanBid reports whether a task waits only for that.
 func (b *Board) CanBid() bool { return b.canBid }
 
-// Bid claims quota for the tasks that could start. The caller then asks the other cells for their Holdings, and calls
-// Settle if it can. In any case it calls EndBid.
-func (b *Board) Bid() {
+// Bid claims quota for the tasks that could start, and returns all the cell's claims. The caller then tells the other
+// cells of those, asks for their Holdings, and calls Settle if it can. In any case it calls EndBid.
+func (b *Board) Bid() Claims {
 	wanted := map[*team]job.Resources{}
 	for _, l := range b.queue.lines {
 		if t := l.team; t.waits > 0 && !t.atQuota && !l.resting {
@@ -150,32 +168,48 @@ func (b *Board) Bid() {
 	for t, more := range wanted {
 		t.bid = plus(plus(t.used, t.kept), more)
 	}
+	claims := Claims{}
+	for name, t := range b.teams {
+		if claim := t.holding().Claimed; t.limited() && claim != (job.Resources{}) {
+			claims[name] = claim
+		}
+	}
+	return claims
 }
 
-// Settle takes the sums of the other cells' Holdings. It reports whether their bids have cut one of this cell's short.
-func (b *Board) Settle(elsewhere map[string]Holding) (contended bool) {
+// Settle takes the sums of the other cells' Holdings, and whether a majority has heard of the bid. It reports whether the
+// cell has got less than it bid for.
+func (b *Board) Settle(elsewhere map[string]Holding, heard bool) (contended bool) {
 	for name, t := range b.teams {
-		t.elsewhere = elsewhere[name]
-		t.allowance = lesser(t.bid, minus(t.quota.Limit(), t.elsewhere.Claimed))
-		contended = contended || t.bid != job.Resources{} && t.allowance != t.bid
+		b.stirred = b.stirred || t.limited() && (t.elsewhere != elsewhere[name] || t.bid != job.Resources{})
+		if t.elsewhere = elsewhere[name]; heard {
+			t.allowance = greater(t.allowance, lesser(t.bid, minus(t.quota.Limit(), t.elsewhere.Claimed)))
+		}
+		contended = contended || !covers(t.allowance, t.bid)
 	}
-	b.stirred = true
+	b.unheard = !heard
 	return contended
 }
 
-// EndBid gives up what has not been used.
-func (b *Board) EndBid() {
+// EndBid may give back what is not used.
+func (b *Board) EndBid(giveBack bool) {
 	for _, t := range b.teams {
-		t.bid, t.allowance = job.Resources{}, job.Resources{}
+		if t.bid = (job.Resources{}); giveBack {
+			t.allowance = lesser(t.allowance, plus(t.used, t.kept))
+		}
 	}
+}
+
+func (t *team) holding() Holding {
+	kept := plus(t.used, t.kept)
+	return Holding{Used: t.used, Services: t.services, Kept: kept, Claimed: greater(kept, greater(t.bid, t.allowance)), Waits: t.waits}
 }
 
 // Holdings returns the cell's, by team.
 func (b *Board) Holdings() map[string]Holding {
 	holdings := map[string]Holding{}
 	for name, t := range b.teams {
-		kept := plus(t.used, t.kept)
-		holdings[name] = Holding{Used: t.used, Services: t.services, Kept: kept, Claimed: greater(kept, t.bid), Waits: t.waits}
+		holdings[name] = t.holding()
 	}
 	delete(holdings, "")
 	return holdings

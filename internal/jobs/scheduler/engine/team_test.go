@@ -82,9 +82,9 @@ func TestCellsThatBidAtOnceStayWithinTheQuota(t *testing.T) {
 	}
 	offers := 0
 	for i, r := range cells {
-		r.Settle(cells[1-i].Holdings())
+		r.Settle(cells[1-i].Holdings(), true)
 		offers += r.Place()
-		r.EndBid()
+		r.EndBid(true)
 	}
 	if offers == 0 || offers > 4 {
 		t.Errorf("they made %d offers", offers)
@@ -97,7 +97,7 @@ func TestQuotaThatComesFreeGoesToTheHigherPriorityInAnotherCell(t *testing.T) {
 	r.run("low", 1, 1, 10, "team-a")
 	r.Place()
 	r.Bid()
-	if r.Settle(map[string]Holding{"team-a": {Waits: 1 + 50}}); r.Place() != 0 {
+	if r.Settle(map[string]Holding{"team-a": {Waits: 1 + 50}}, true); r.Place() != 0 {
 		t.Error("the lower priority took it")
 	}
 }

@@ -1,0 +1,77 @@
+package scheduler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/job"
+)
+
+// withQuota founds a fleet of cells with four nodes, in which the team "search" may have some tasks of one core.
+func withQuota(t *testing.T, tasks int, cells string) *story {
+	s := newStory(t, "found 4 "+cells)
+	s.policy.Quotas = map[string]job.Quota{"search": {CPU: new(job.CPU(tasks) * job.Core)}}
+	s.play("pass 10s")
+	return s
+}
+
+// search returns the step that runs a service of that team, which stays in its home.
+func (s *story) search(home, name string, count int) string {
+	return fmt.Sprintf("run name: %s, kind: service, team: search, region: %s, count: %d, cpu: 1, command: [serve]", s.nameIn(home, name), home, count)
+}
+
+func (s *story) expectStarts(t *testing.T, want int, steps ...string) {
+	t.Helper()
+	if got := s.play(steps...); strings.Count(got, " starts on ") != want {
+		t.Fatalf("after %q, %d tasks should have started:\n%s", steps, want, got)
+	}
+}
+
+// sever keeps two cells from hearing each other.
+func (s *story) sever(a, b string) {
+	for from, other := range map[string]string{a: b, b: a} {
+		s.siteNamed(from).delay = func(to *site) time.Duration {
+			if to.name == other {
+				return time.Hour
+			}
+			return 0
+		}
+	}
+}
+
+func TestAQuotaHoldsWhileTwoCellsCannotReachEachOther(t *testing.T) {
+	s := withQuota(t, 5, "east west north")
+	s.sever("east", "west")
+	s.expectStarts(t, 5, "pass 5s", s.search("east", "a", 4), s.search("west", "b", 4), "pass 20s")
+	s.expectStarts(t, 0, "kill-leader east", "pass 20s", "kill-leader west", "pass 20s")
+}
+
+func TestACellThatNeverBidKnowsWhatASilentOneHolds(t *testing.T) {
+	s := withQuota(t, 5, "east west north")
+	s.expectStarts(t, 4, s.search("north", "a", 4), "pass 5s")
+	s.expectStarts(t, 1, "cut north", "pass 5s", s.search("east", "b", 4), "pass 10s")
+}
+
+func TestACellThatHearsNoOtherKeepsItsShareAndGetsNoMore(t *testing.T) {
+	s := withQuota(t, 5, "east west north")
+	s.expectStarts(t, 2, s.search("east", "a", 2), "pass 5s")
+	s.sever("east", "west")
+	s.siteNamed("north").cut = true
+	s.expectStarts(t, 0, "pass 5s", s.search("east", "b", 1), "pass 10s")
+	s.expect(t, "most cells do not answer", "status "+s.nameIn("east", "b"))
+	s.expect(t, s.nameIn("east", "a")+"/0 starts", "kill e1", "pass 16s")
+	s.expectStarts(t, 1, "heal north", "pass 10s")
+}
+
+func TestTheTasksOfAFailedCellGetTheirQuotaBackBeforeLessUrgentWork(t *testing.T) {
+	s := withQuota(t, 2, "east west north")
+	shop := s.nameIn("east", "shop")
+	s.expectStarts(t, 2, "run name: "+shop+", kind: service, team: search, priority: 90, count: 2, cpu: 1, command: [serve]", "pass 5s")
+	s.expectStarts(t, 0, s.search("north", "index", 2), "pass 5s", "cut east", "pass 10s")
+	s.siteNamed("east").failed = true
+	if got := s.play("failover east", "pass 30s"); strings.Count(got, "starts on w") != 2 || strings.Contains(got, "index") {
+		t.Errorf("%s should run again, and nothing else:\n%s", shop, got)
+	}
+}
