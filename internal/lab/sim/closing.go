@@ -26,6 +26,7 @@ func (o *owners) finish() {
 		return
 	}
 	o.closeLoans()
+	o.endSchedule()
 	for _, j := range o.orders {
 		if j != o.filler { // It has more tasks than can run.
 			o.await("running "+j.Spec.Name, func() error { return o.unmet(j) })

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -63,4 +65,47 @@ func (o *owners) steer(j *order) {
 			o.command(o.home(j.Spec.Name), pick(o.dice, scheduler.MethodPromote, scheduler.MethodRollBack), adminapi.JobRequest{Name: j.Spec.Name})
 		}
 	})
+}
+
+// timeBatch may give a batch job a time limit, or another to wait for.
+func (o *owners) timeBatch(spec *job.Spec) {
+	if other := pick(o.dice, o.orders...); other.Accepted && other.Spec.Kind == job.Batch && o.chance(0.5) {
+		spec.After = job.List[string]{other.Spec.Name}
+	}
+	if o.chance(0.15) {
+		spec.TimeLimit = job.Duration(o.around(time.Second, 20*time.Second))
+	}
+}
+
+// startSchedule submits a job that runs every minute, sometimes for longer, and watches its runs.
+func (o *owners) startSchedule() {
+	spec := o.spec(o.name("nightly"), cell.PoolBatch, 1+o.IntN(2))
+	spec.Schedule = &job.Schedule{Cron: jobcheck.EveryMinute, Overlap: pick(o.dice, job.Skip, job.Wait)}
+	work := jobcheck.Work{Lasts: pick(o.dice, 200*ms, 5*time.Second, 70*time.Second)}
+	o.nightly = &order{Order: o.floor.NewOrder(spec, work), requestID: o.name("request")}
+	o.submit(o.nightly)
+	o.often(time.Second, func() {
+		if o.nightly.Accepted {
+			call(o.home(spec.Name), scheduler.MethodStatus, adminapi.JobRequest{Name: spec.Name}, jobTimeout, o.nightly.SeenRuns)
+		}
+	})
+}
+
+// endSchedule demands that the schedule has caught up, and stops it.
+func (o *owners) endSchedule() {
+	if o.nightly == nil {
+		return
+	}
+	name := adminapi.JobRequest{Name: o.nightly.Spec.Name}
+	o.await("catching up with "+name.Name, func() error {
+		if !o.nightly.Accepted {
+			return errors.New("it has not been accepted")
+		}
+		status, err := ask[adminapi.JobStatus](o.home(name.Name), scheduler.MethodStatus, name)
+		if o.nightly.SeenRuns(status, err); err == nil && (status.NextRun.IsZero() || status.State == adminapi.Queued && len(status.Runs) > 0) {
+			return fmt.Errorf("it is %s: %s", status.State, status.Reason)
+		}
+		return err
+	})
+	o.await("stopping "+name.Name, func() error { _, err := ask[struct{}](o.home(name.Name), scheduler.MethodStop, name); return err })
 }

@@ -38,6 +38,7 @@ type owners struct {
 
 	elastic bool // See elastic.go.
 	filler  *order
+	nightly *order // It has a schedule, and is not among the orders.
 	policy  job.Policy
 }
 
@@ -85,6 +86,7 @@ func (o *owners) start() {
 	o.often(2*time.Second, o.checkLoans)
 	if o.elastic {
 		o.startFilling()
+		o.startSchedule()
 	}
 }
 
@@ -115,6 +117,7 @@ func (o *owners) batch(name string) *jobcheck.Order {
 	spec.Preemptible = o.elastic && o.chance(0.5)
 	if o.elastic {
 		spec.Team = pick(o.dice, "", "ads", "search")
+		o.timeBatch(&spec)
 	}
 	return o.floor.NewOrder(spec, jobcheck.Work{Lasts: o.around(200*ms, 12*time.Second), Flaky: o.chance(0.2), Writes: o.chance(0.5)})
 }

@@ -111,6 +111,7 @@ func (f *Floor) begin(in *Instance) {
 		f.checkPool(in)
 	}
 	f.orders[in.order].checkWanted(in)
+	f.orders[in.order].checkTurn(in)
 	f.all, f.byTask[in.Task] = append(f.all, in), append(f.byTask[in.Task], in)
 }
 

@@ -49,11 +49,12 @@ type Order struct {
 	number int
 	serial job.LeaseEpoch
 	ended  bool
+	runs   map[time.Time]job.LeaseEpoch // The serials of those that have been seen to start, if it has a schedule.
 }
 
 // NewOrder completes a Spec.
 func (f *Floor) NewOrder(spec job.Spec, w Work) *Order {
-	o := &Order{Spec: spec, floor: f, number: len(f.orders)}
+	o := &Order{Spec: spec, floor: f, number: len(f.orders), runs: map[time.Time]job.LeaseEpoch{}}
 	if o.Spec.CPU = job.Core; w.Lasts == 0 {
 		o.Spec.Kind = job.Service
 	}
@@ -85,12 +86,15 @@ func (o *Order) checkWanted(in *Instance) {
 	}
 }
 
-// Seen is P12. It takes the answer to a question that was put after the job was accepted.
-func (o *Order) Seen(status adminapi.JobStatus, err error) {
+func (o *Order) checkKept(err error) {
 	if refusal, ok := errors.AsType[*adminapi.Error](err); ok && refusal.Code == adminapi.CodeUnknownJob {
 		o.floor.world.Failf("an accepted job is dropped: %v", err)
 	}
-	if err != nil {
+}
+
+// Seen is P12. It takes the answer to a question that was put after the job was accepted.
+func (o *Order) Seen(status adminapi.JobStatus, err error) {
+	if o.checkKept(err); err != nil {
 		return
 	}
 	if programOf(status.Spec.Template).order != o.number || o.serial != 0 && o.serial != status.FirstEpoch {
@@ -114,7 +118,8 @@ func (o *Order) earned(end adminapi.JobState) bool {
 		}
 		succeeded, outOfRetries = succeeded+min(outcomes[job.Succeeded], 1), outOfRetries || outcomes[job.Failed] > o.Spec.Retries
 	}
-	return end == adminapi.Stopped && o.Stopped || end == adminapi.Failed && outOfRetries || end == adminapi.Succeeded && succeeded == o.Spec.Count
+	return end == adminapi.Stopped && o.Stopped || end == adminapi.Failed && (outOfRetries || o.mayFailByItsTiming()) ||
+		end == adminapi.Succeeded && succeeded == o.Spec.Count
 }
 
 // Unmet says what a job still lacks, if it has neither ended nor is a service that
