@@ -77,7 +77,8 @@ func (o *owners) timeBatch(spec *job.Spec) {
 	}
 }
 
-// startSchedule submits a job that runs every minute, sometimes for longer, and watches its runs.
+// startSchedule submits a job that runs every minute, sometimes for longer, and watches its runs. It returns so late
+// that the first one falls among the faults.
 func (o *owners) startSchedule() {
 	spec := o.spec(o.name("nightly"), cell.PoolBatch, 1+o.IntN(2))
 	spec.Schedule = &job.Schedule{Cron: jobcheck.EveryMinute, Overlap: pick(o.dice, job.Skip, job.Wait)}
@@ -89,6 +90,7 @@ func (o *owners) startSchedule() {
 			call(o.home(spec.Name), scheduler.MethodStatus, adminapi.JobRequest{Name: spec.Name}, jobTimeout, o.nightly.SeenRuns)
 		}
 	})
+	o.wait(o.between(15*time.Second, 45*time.Second))
 }
 
 // endSchedule demands that the schedule has caught up, and stops it.

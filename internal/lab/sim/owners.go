@@ -76,7 +76,9 @@ func (o *owners) name(kind string) string {
 
 // start keeps the services small enough for any one cell, so that all can be met.
 func (o *owners) start() {
-	o.running = true
+	if o.running = true; o.elastic {
+		o.startSchedule()
+	}
 	services := []*order{o.place(o.service(cell.PoolCheckout, 2)), o.place(o.service(cell.PoolCheckout, 2)), o.place(o.service(cell.PoolBatch, 1))}
 	o.often(pick(o.dice, 1500*ms, 4*time.Second), func() { o.place(o.batch(o.name("batch"))) })
 	o.often(pick(o.dice, 3*time.Second, 5*time.Second, 9*time.Second), o.misfortune)
@@ -86,7 +88,6 @@ func (o *owners) start() {
 	o.often(2*time.Second, o.checkLoans)
 	if o.elastic {
 		o.startFilling()
-		o.startSchedule()
 	}
 }
 
