@@ -159,6 +159,8 @@ func (k *carrier) nextReview(owed engine.Handoff) time.Duration {
 	}
 	roundTrip := k.shardRoutes.RoundTrip(k.shardRoutes.home(owed.To))
 	switch {
+	case roundTrip <= quickAnswer && k.from.MustPreempt(owed):
+		return oldest.began + engine.ShortPassPatience
 	case oldest.copied: // Only the receiver's answer is missing.
 		return oldest.began + max(sealPatience, roundTrip+time.Second)
 	case roundTrip > farRoundTrip && k.from.HasLostTasks(owed):

@@ -68,16 +68,20 @@ func (s *Scheduler) findHostAmong(t *actor.Task, cells []string, requests []engi
 	listed := map[engine.Demand]bool{}
 	for _, r := range requests {
 		if !listed[r.Demand] {
-			listed[r.Demand], wants = true, append(wants, engine.Want{Demand: r.Demand, Count: 1, Rerun: true})
+			listed[r.Demand], wants = true, append(wants, engine.Want{Demand: r.Demand, Count: 1, Rerun: true, Preempts: r.ForCheckout()})
 		}
 	}
-	var hosts []string // The quickest first.
+	var free, full []string // The quickest first.
 	actor.Each(t, cells, func(t *actor.Task, name string) {
-		if rooms, err := s.askRooms(t, name, wants, timeout); err == nil && hasRoom(rooms) {
-			hosts = append(hosts, name)
+		switch rooms, err := s.askRooms(t, name, wants, timeout); {
+		case err != nil || !hasRoom(rooms):
+		case slices.ContainsFunc(rooms, func(r engine.Room) bool { return r.Count > r.Preempting }):
+			free = append(free, name)
+		default:
+			full = append(full, name)
 		}
 	})
-	for _, host := range hosts {
+	for _, host := range slices.Concat(free, full) {
 		if reserved := s.askHost(t, host, requests); len(reserved) > 0 {
 			return host, reserved
 		}

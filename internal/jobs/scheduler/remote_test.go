@@ -44,6 +44,28 @@ func TestALostTaskRunsInAnotherCellWithin30SecondsWhileTheStandbyIsOutOfReach(t 
 	}
 }
 
+func TestALostCheckoutTaskPreemptsInAnotherCellWithin30SecondsWhileItCannotBePassedOn(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"the standby is behind":          {"pass 30s"},
+		"the standby is down":            {"cut west", "pass 30s"},
+		"the host's scheduler dies, too": {"pass 19s", "kill-leader north", "pass 11s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, "found 2 east west north", "open checkout", "lend east sale e1", "lend north sale n1 n2", "kill e2 w1 w2", "pass 10s")
+			s.expect(t, "web/0 starts on e1", "run name: web, kind: service, pool: checkout, cpu: 1, command: [serve]", "pass 5s")
+			filler := s.nameIn("north", "filler")
+			s.expectStarts(t, 4, "run name: "+filler+", kind: service, count: 4, cpu: 0.5, preemptible: true, grace: 1h, command: [linger, 1h]", "pass 5s")
+			s.spans[0].lag = 10 * time.Minute
+			s.play("kill e1")
+			got := s.play(steps...)
+			before, _, started := strings.Cut(got, "web/0 starts on n")
+			if got += s.play("pass 30s"); !started || strings.Count(before, ": stopped") != 2 || strings.Count(got, ": stopped") != 2 {
+				t.Errorf("web should have started once two tasks had stopped, and no others:\n%s", got)
+			}
+		})
+	}
+}
+
 // A receiver takes no task from a later reign before its own standby has heard of that reign.
 func TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLagOfThatCell(t *testing.T) {
 	s := new(story)

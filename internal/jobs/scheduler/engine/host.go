@@ -32,9 +32,10 @@ type reservation struct {
 }
 
 // Reserve keeps the reservations that name a node, and finds room for the others, on any node but the shunned ones.
-// It returns those that it has added a node to. The round trip is to the grantor.
+// That may overbook a node, as an offer can. It returns those that it has added a node to. The round trip is to the grantor.
 func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []string, roundTrip time.Duration) (placed []Reservation) {
 	var room *spareRoom
+	var planner planner
 	for _, r := range reservations {
 		if r.Needs.CPU <= 0 || r.Needs.Memory <= 0 {
 			continue
@@ -47,6 +48,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 		}
 		if room == nil {
 			room = b.roomForGuests()
+			planner = b.newPlanner(room)
 			room.holds = nil // These tasks have all run before.
 			room.dropClaims(func(d Demand) bool {
 				return slices.ContainsFunc(reservations, func(r Reservation) bool { return r.Demand == d })
@@ -55,14 +57,21 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 				room.pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
 			}
 		}
+		var n *node
 		if c := best(room.openTo(r.Demand, true), new(part), r.Demand); c != nil {
-			b.reserve(c.node, grantor, r, reservationTerm+roundTrip)
-			b.nudge(c.node)
-			b.meetClaim(r.Demand)
-			c.take(r.Needs, 1)
-			r.Node = c.node.name
-			placed = append(placed, r)
+			n = c.node
+		} else if p := planner.chooseForGuest(r.Demand, shunned); p != nil {
+			n = p.node
+			b.makeRoom(p, r.Task.Job, true)
+		} else {
+			continue
 		}
+		b.reserve(n, grantor, r, reservationTerm+roundTrip)
+		b.nudge(n)
+		b.meetClaim(r.Demand)
+		room.measure(n)
+		r.Node = n.name
+		placed = append(placed, r)
 	}
 	return placed
 }
@@ -71,6 +80,7 @@ func (b *Board) reserve(n *node, grantor string, r Reservation, term time.Durati
 	n.dropReservations(func(old reservation) bool { return old.grantor == grantor && old.task == r.Task })
 	n.reservations = append(n.reservations, reservation{grantor, r.Task, r.Pool, r.Needs, b.now + term})
 	n.used = plus(n.used, r.Needs)
+	n.edition++
 }
 
 func (n *node) dropReservations(matches func(reservation) bool) (dropped bool) {
@@ -111,6 +121,9 @@ type Relay struct {
 	Draining bool   `json:"draining,omitempty"`
 	Paused   bool   `json:"paused,omitempty"`
 	Leaving  int    `json:"leaving,omitempty"` // See NodeStatus.
+
+	// Lacks is how much of the reserved room preemptible tasks have yet to leave.
+	Lacks job.Resources `json:"lacks,omitzero"`
 }
 
 // Relays returns a check-in that has just been taken in, for each cell that has room reserved on its node.
@@ -127,6 +140,7 @@ func (b *Board) Relays(c job.CheckIn) (relays []Relay) {
 			i, relays = len(relays), append(relays, Relay{
 				Grantor: r.grantor, Cell: b.cell, CheckIn: c,
 				Host: n.host, Pool: n.pool, Loan: b.loanOf(n), Draining: n.draining, Paused: n.paused, Leaving: n.leaving(),
+				Lacks: greater(times(n.free(), -1), job.Resources{}),
 			})
 		}
 		relays[i].CheckIn.Fitness.Capacity.CPU += r.needs.CPU

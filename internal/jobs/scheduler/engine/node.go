@@ -56,6 +56,7 @@ type node struct {
 	cell        string
 	hostLoan    Loan
 	hostLeaving int
+	hostLacks   job.Resources
 }
 
 // node returns the node with a name, which it adds if need be.

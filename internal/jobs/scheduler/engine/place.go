@@ -53,7 +53,7 @@ type pass struct {
 
 func (b *Board) newPass(least job.Resources) *pass {
 	room := b.spareRoom(least)
-	return &pass{board: b, room: room, planner: planner{board: b, room: room, least: b.leastYielding(), plans: map[search][]plan{}}}
+	return &pass{board: b, room: room, planner: b.newPlanner(room)}
 }
 
 // serve offers a node to a line's first task, and reports whether it could. If not, the line's turn is over.
@@ -105,7 +105,7 @@ func (p *pass) place(l *line) (offered, stuck bool) {
 		c.take(l.Needs, 1)
 		b.offer(t, c.node)
 	default:
-		b.makeRoom(preemption, t)
+		b.makeRoom(preemption, t.part.name(), l.ForCheckout())
 		b.offer(t, preemption.node)
 		p.room.measure(preemption.node)
 	}

@@ -122,7 +122,7 @@ func (n *node) overbooked() bool {
 
 // hasRoomFor reports whether an offer fits beside the tasks that a node has now.
 func (n *node) hasRoomFor(offer *lease) bool {
-	room := n.free()
+	room := minus(n.free(), n.hostLacks)
 	if covers(room, job.Resources{}) {
 		return true
 	}
@@ -148,6 +148,10 @@ type search struct {
 	below int
 }
 
+func (b *Board) newPlanner(room *spareRoom) planner {
+	return planner{board: b, room: room, least: b.leastYielding(), plans: map[search][]plan{}}
+}
+
 // leastYielding returns the lowest urgency that can gain any room from preemptible tasks.
 func (b *Board) leastYielding() int {
 	least := math.MaxInt
@@ -160,7 +164,7 @@ func (b *Board) leastYielding() int {
 // preemptsFrom returns when tasks may be stopped for a line that has found no free room.
 func (b *Board) preemptsFrom(l *line) time.Duration {
 	informed := b.started + SilentAfter // Till then, free room may only be unreported.
-	if l.forCheckout() {
+	if l.ForCheckout() {
 		return informed
 	}
 	return max(informed, l.shortSince+sharePatience)
@@ -184,6 +188,19 @@ func (pl *planner) choose(l *line) *plan {
 		delete(pl.plans, s)
 	}
 	return chosen
+}
+
+// chooseForGuest is choose for a lost task of another cell. Only checkout's preempt, since no other's wait is bounded.
+func (pl *planner) chooseForGuest(d Demand, shunned []string) *plan {
+	if !d.ForCheckout() {
+		return nil
+	}
+	s := search{lineKey{Demand: d, rerun: true}, d.urgency()}
+	plans := pl.plansFor(s)
+	for i := range plans {
+		plans[i].fits = plans[i].fits && !slices.Contains(shunned, plans[i].node.name)
+	}
+	return cheapest(plans, s, new(part))
 }
 
 func (pl *planner) plansFor(s search) []plan {
@@ -236,16 +253,16 @@ func cheapest(plans []plan, s search, of *part) (chosen *plan) {
 }
 
 // makeRoom gives notice to a plan's victims, for a task that is about to be offered their node.
-func (b *Board) makeRoom(p *plan, t *task) {
+func (b *Board) makeRoom(p *plan, jobName string, forCheckout bool) {
 	for _, l := range p.victims {
 		if l.offered {
 			l.task.reconcile()
 		} else {
-			b.preempt(l, "it gave way to job "+t.part.name(), l.task.part.graceTo(t.line.forCheckout()))
+			b.preempt(l, "it gave way to job "+jobName, l.task.part.graceTo(forCheckout))
 		}
 	}
 	for _, l := range p.node.leases {
-		if l.preemptible && l.notice != "" && t.line.forCheckout() {
+		if l.preemptible && l.notice != "" && forCheckout {
 			b.giveNotice(l, l.notice, l.task.part.graceTo(true))
 		}
 	}

@@ -30,10 +30,11 @@ type Demand struct {
 // checkoutUrgency is above every priority.
 const checkoutUrgency = 1000
 
-func (d Demand) forCheckout() bool { return d.Pool == cell.PoolCheckout && !d.Preemptible }
+// ForCheckout is as for a job.Spec.
+func (d Demand) ForCheckout() bool { return d.Pool == cell.PoolCheckout && !d.Preemptible }
 
 // urgency puts checkout before all other work, and then goes by priority.
-func (d Demand) urgency() int { return d.Priority + checkoutUrgency*oneIf(d.forCheckout()) }
+func (d Demand) urgency() int { return d.Priority + checkoutUrgency*oneIf(d.ForCheckout()) }
 
 // DemandOf returns the demand of a job's tasks.
 func DemandOf(spec job.Spec) Demand {

@@ -60,7 +60,7 @@ func (t *task) noteRoomElsewhere(roundTrip time.Duration) {
 		return
 	}
 	patience := passPatience
-	if t.inherited { // It may have waited that long already.
+	if t.inherited || t.mustPreempt { // It may have waited that long already, or must leave the time for a grace.
 		patience = ShortPassPatience
 	}
 	t.passBy = t.board().now + max(0, patience-3*roundTrip)
@@ -78,6 +78,16 @@ func (t *task) overdue() bool { return t.lost() && t.passBy != 0 && t.board().no
 func (d *Shard) HasLostTasks(handoff Handoff) bool {
 	for t := range d.passed(handoff) {
 		if t.recallable() && t.lost() {
+			return true
+		}
+	}
+	return false
+}
+
+// MustPreempt reports whether a handoff has a lost task for which the other cell has no free room.
+func (d *Shard) MustPreempt(handoff Handoff) bool {
+	for t := range d.passed(handoff) {
+		if t.recallable() && t.lost() && t.mustPreempt {
 			return true
 		}
 	}
@@ -175,7 +185,7 @@ func (b *Board) Shunned(host string) (names []string) {
 // CheckInRemote is CheckIn for a node of another cell.
 func (b *Board) CheckInRemote(r Relay) *Visit {
 	n := b.remoteNode(r.Cell, r.CheckIn.Node)
-	n.host, n.paused, n.hostLeaving = r.Host, r.Paused, r.Leaving
+	n.host, n.paused, n.hostLeaving, n.hostLacks = r.Host, r.Paused, r.Leaving, r.Lacks
 	if n.pool != r.Pool || n.draining != r.Draining || n.hostLoan != r.Loan {
 		n.pool, n.draining, n.hostLoan = r.Pool, r.Draining, r.Loan
 		for _, l := range slices.Clone(n.leases) {

@@ -40,6 +40,9 @@ type Room struct {
 	Fits    bool          `json:"fits"`    // Some node is, or may be, large enough.
 	Largest job.Resources `json:"largest"` // Of the nodes that could serve the pool, by CPU and by memory.
 
+	// Preempting is the part of Count for which it would have to stop preemptible tasks.
+	Preempting int `json:"preempting,omitempty"`
+
 	// TrustedOnly is set if some node is large enough, but runs only the jobs of admins.
 	TrustedOnly bool `json:"trusted_only,omitempty"`
 
@@ -177,7 +180,8 @@ func (b *Board) Rooms(wants []Want) []Room {
 		}
 		if w.Preempts && r.Count < w.Count && w.urgency() >= least && searches < maxWants {
 			searches++
-			r.Count += b.fillByPreempting(w.Demand, w.Count-r.Count)
+			r.Preempting = b.fillByPreempting(w.Demand, w.Count-r.Count)
+			r.Count += r.Preempting
 		}
 	}
 	return rooms
@@ -222,13 +226,15 @@ type Routes interface {
 
 // Share passes on as many stuck tasks as another cell has room for.
 func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
-	left := map[Demand]int{}
+	left, preempting := map[Demand]int{}, map[Demand]int{}
 	for i, w := range wants[:min(len(wants), len(rooms))] {
 		left[w.Demand] = min(left[w.Demand]+rooms[i].Count, maxPassed)
+		preempting[w.Demand] += rooms[i].Preempting
 	}
 	for _, l := range b.queue.inOrder() {
 		var kept []*task
 		for l.stuck && left[l.Demand] > 0 && len(l.tasks) > 0 && len(kept) < maxKept {
+			l.tasks[0].mustPreempt = l.ForCheckout() && left[l.Demand]-len(kept) <= preempting[l.Demand] && preempting[l.Demand] > 0
 			if l.tasks[0].passToward(to, routes) {
 				left[l.Demand]--
 			} else {

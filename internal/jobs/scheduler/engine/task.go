@@ -85,7 +85,8 @@ type task struct {
 	inherited bool // An earlier leader lost it, and it has been neither sent nor granted since.
 	adopted   bool // It came with its shard from another cell, and has not run here.
 
-	passBy time.Duration // The end of its passPatience, or zero. See remote.go.
+	passBy      time.Duration // The end of its passPatience, or zero. See remote.go.
+	mustPreempt bool          // It is checkout's, and the room that it last heard of was that of preemptible tasks.
 }
 
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }
