@@ -36,7 +36,7 @@ var All = []Drill{
 	repair, reshape, chaos, churn, failover, calm,
 	backlog, reseed, lagLimit, splitBrain, directoryDown, metadataDown, regionLoss, cutLink,
 	cellDrain, rollingRestart, cellChaos, cartsDrill,
-	taskFailover, zombieTask, cellJobs, loan, festival,
+	taskFailover, zombieTask, cellJobs, loan, elastic, festival,
 	overloadDrill, blockingOverload, midnight, stampede,
 }
 

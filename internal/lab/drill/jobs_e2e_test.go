@@ -22,6 +22,7 @@ var showedOfJobs = map[string]func(jobhistory.Counts) bool{
 	"task-failover": func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Repeats > 0 },
 	"zombie-task":   func(c jobhistory.Counts) bool { return c.Zombies > 0 && c.Fenced > 0 },
 	"cell-jobs":     func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
+	"elastic":       func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
 	"festival":      func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
 	"loan":          func(c jobhistory.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
 }

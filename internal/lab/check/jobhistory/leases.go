@@ -126,8 +126,9 @@ func (c *checker) starvedAtItsEnd(p *Process) bool {
 // what the fleet said of the node.
 func (c *checker) checkPools() {
 	jobs, claims := c.jobsByName(), c.periods(InPool)
-	byNode := groupBy(c.Processes, func(p *Process) string { return p.Node })
-	for _, p := range c.Processes {
+	pooled := slices.DeleteFunc(slices.Clone(c.Processes), func(p *Process) bool { return jobs[p.Job].Preemptible })
+	byNode := groupBy(pooled, func(p *Process) string { return p.Node })
+	for _, p := range pooled {
 		pool := jobs[p.Job].Pool
 		if other := first(byNode[p.Node], func(q *Process) bool {
 			return q.Began < p.Began && p.Began < q.Alive && jobs[q.Job].Pool != pool

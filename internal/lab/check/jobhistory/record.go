@@ -33,6 +33,8 @@ type Job struct {
 	Tasks   int    `json:"tasks"`
 	Service bool   `json:"service,omitempty"`
 
+	Preemptible bool `json:"preemptible,omitempty"` // It may then run in any pool.
+
 	Submissions []Submission  `json:"submissions"` // All of them are the same request.
 	Looks       []Look        `json:"looks"`       // Only those that differed from the one before.
 	Stopped     time.Duration `json:"stopped_ns,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -90,7 +91,7 @@ func (l *Load) Submit(plan Plan) *Job {
 	}
 	plan.Name, plan.Command = fmt.Sprintf("%s-%d", plan.Name, len(l.jobs)+1), job.Command{program, "drill", "probe", l.Addr()}
 	j := &Job{Name: plan.Name, load: l, plan: plan, request: adminapi.SubmitRequest{Spec: plan.Spec, RequestID: rand.Text()}}
-	j.record = &jobhistory.Job{Name: plan.Name, Pool: plan.Pool, Tasks: plan.Count, Service: plan.Kind == job.Service}
+	j.record = &jobhistory.Job{Name: plan.Name, Pool: plan.Pool, Tasks: plan.Count, Service: plan.Kind == job.Service, Preemptible: plan.Preemptible}
 	l.jobs[j.Name] = j
 	l.With(func(r *jobhistory.Record) { r.Jobs = append(r.Jobs, j.record) })
 	l.working.Go(j.follow)
@@ -226,6 +227,14 @@ func Complete(ctx context.Context, jobs ...*Job) error {
 		}
 		return ""
 	})
+}
+
+// NextVersion returns a request that updates a service, and changes nothing that its probes notice.
+func (j *Job) NextVersion() adminapi.SubmitRequest {
+	req := adminapi.SubmitRequest{Spec: j.plan.Spec, RequestID: rand.Text()}
+	req.Spec.Env = map[string]string{"VERSION": req.RequestID}
+	maps.Copy(req.Spec.Env, j.plan.Env)
+	return req
 }
 
 // Over reports whether the job was refused, or has been seen to end.
