@@ -38,7 +38,11 @@ func (s *stage) prepareLoan() *lending {
 }
 
 func (l *lending) create(lasts time.Duration) {
-	defer l.note(fmt.Sprintf("lend %d nodes", l.request.Nodes), nil)()
+	what := fmt.Sprintf("lend %d nodes", l.request.Nodes)
+	if l.request.CPU > 0 {
+		what = fmt.Sprintf("lend %v cores", l.request.CPU)
+	}
+	defer l.note(what, nil)()
 	l.lent, l.request.For = cmp.Or(l.lent, l.jobs.Now()), adminapi.MillisOf(lasts)
 	l.command("create the loan", func(ctx context.Context, node adminapi.Client) (adminapi.Loan, error) {
 		return node.CreateLoan(ctx, l.request)

@@ -132,10 +132,13 @@ func (f *Floor) checkAlone(in *Instance) {
 	}
 }
 
-// checkRoom fails a task that has not waited for the preemptible one whose slot it takes.
+// checkRoom fails a task that has not waited for the preemptible one whose slot it takes. An orphan does not count:
+// its node cannot report it, and its lease may be in a shard that the scheduler cannot read.
 func (f *Floor) checkRoom(in *Instance) {
 	m := in.Machine
-	beside := f.Running(func(other *Instance) bool { return other.Machine == m })
+	beside := f.Running(func(other *Instance) bool {
+		return other.Machine == m && !slices.ContainsFunc(m.orphans, func(r *run) bool { return r.instance == other })
+	})
 	if len(beside) >= Slots && slices.ContainsFunc(beside, (*Instance).Preemptible) && !m.dazed() {
 		f.world.Failf("no slot is free: %v, beside %v", in, beside)
 	}
