@@ -59,6 +59,17 @@ func TestATaskBesideTheStoreIsLimited(t *testing.T) {
 	}
 }
 
+func TestTheLoadOfTasksBesideTheStoreIsMeasured(t *testing.T) {
+	r := newRig(t, Settings{})
+	if !r.Fitness().Confines {
+		t.Skip("this user cannot limit I/O with cgroups here")
+	}
+	lease := r.startBesideStore("while :; do :; done")
+	r.await("a load", func() bool { return r.PreemptibleLoad() > 0 })
+	r.withdraw(lease)
+	r.await("its end", func() bool { return r.PreemptibleLoad() == 0 })
+}
+
 func TestOutputIsOnlyForItsTeam(t *testing.T) {
 	r, spec := newRig(t, Settings{}), shell("echo private")
 	spec.Delegation.Team = "search"

@@ -46,6 +46,8 @@ type Runner struct {
 	running sync.WaitGroup
 	onNews  atomic.Pointer[func()]
 
+	preemptibleLoad atomic.Int64
+
 	mu     sync.Mutex
 	boot   cell.Boot
 	runs   map[runID]*run // Those that are assigned, or have not exited.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/check/history"
@@ -45,19 +46,25 @@ func administer[Request, Reply any](s *stage, method adminapi.Method[Request, Re
 	return reply
 }
 
-// fillWithPreemptibleWork returns a job that has taken some slots. Its tasks ignore notice.
+// fillWithPreemptibleWork returns a service that has taken some slots. Its tasks ignore notice. They get only idle CPU,
+// and on a busy machine may never report. So the scenes go by its status, and need no work of it.
 func (s *stage) fillWithPreemptibleWork(count int, grace time.Duration) *jobload.Job {
 	plan := jobload.Standing("filler", count)
 	plan.Preemptible, plan.Priority, plan.Stubborn, plan.Grace = true, 0, true, job.Duration(grace)
-	return s.employ(plan)
+	plan.Kind = job.Service
+	filler := s.submit(plan)
+	s.until(func() string { return unless(filler.Status().Counts.Running == count, "the tasks of "+filler.String()) })
+	return filler
 }
 
-// awaitNotice returns once one of a job's tasks has had notice.
-func (s *stage) awaitNotice(j *jobload.Job) {
-	since := s.jobs.Now()
+// awaitPreemption runs a cause, and returns once one of a job's tasks is giving way, or has done so.
+func (s *stage) awaitPreemption(j *jobload.Job, cause func()) {
+	before := administer(s, adminapi.MethodJobStatus, adminapi.JobRequest{Name: j.Name}).Counts.Preemptions
+	cause()
 	s.until(func() string {
-		noticed := s.jobs.Processes(func(p jobhistory.Process) bool { return p.Job == j.Name && p.Noticed && (p.Gone == 0 || p.Gone > since) })
-		return unless(len(noticed) > 0, "notice to a task of "+j.String())
+		status := j.Status()
+		stopping := slices.ContainsFunc(status.Tasks, func(t adminapi.TaskStatus) bool { return strings.HasPrefix(t.Reason, "stopping") })
+		return unless(stopping || status.Counts.Preemptions > before, "notice to a task of "+j.String())
 	})
 }
 
@@ -70,12 +77,11 @@ func growCheckoutOverPreemptibleWork(s *stage) {
 	plan.CPU = slots * job.Core
 	shop := s.submit(plan)
 	s.awaitRunning(shop, own)
-	filler := s.fillWithPreemptibleWork(slots*len(s.workers()), time.Minute)
+	filler := s.fillWithPreemptibleWork(slots*len(s.workers()), 12*time.Second) // Longer than checkout waits.
 
 	name := fmt.Sprint("sale-", len(s.rounds))
 	l := &lending{stage: s, request: adminapi.LoanRequest{ID: name, Name: name, From: cell.PoolBatch, To: cell.PoolCheckout, CPU: job.CPU(more+1) * nodeCPU}}
-	l.create(time.Hour)
-	s.awaitNotice(filler)
+	s.awaitPreemption(filler, func() { l.create(time.Hour) })
 	s.killLenders()
 	s.awaitRunning(shop, own+more)
 	s.measureIn(fmt.Sprintf("seconds until checkout had %d more nodes", more), (s.jobs.Now() - l.lent).Seconds(), new(rerunTarget.Seconds()))
@@ -83,8 +89,8 @@ func growCheckoutOverPreemptibleWork(s *stage) {
 	s.settle()
 	dead := pick(s.dice, among(s.workers(), nodesUnder(shop.Running())))
 	lost := s.aboutToLose(dead)
-	s.killMachines(dead)
-	s.awaitNotice(filler)
+	lost.tasks = slices.DeleteFunc(lost.tasks, func(p jobhistory.Process) bool { return p.Job != shop.Name })
+	s.awaitPreemption(filler, func() { s.killMachines(dead) })
 	s.killLenders()
 	s.expectReruns(lost)
 
@@ -194,8 +200,8 @@ func failOverInMidChange(s *stage) {
 
 	first := administer(s, adminapi.MethodJobStatus, adminapi.JobRequest{Name: shop.Name}).Version
 	administer(s, adminapi.MethodSubmitJob, shop.NextVersion())
-	urgent := s.submit(jobload.Standing("urgent", s.Cells))
-	s.awaitNotice(filler)
+	var urgent *jobload.Job
+	s.awaitPreemption(filler, func() { urgent = s.submit(jobload.Standing("urgent", s.Cells)) })
 	s.isolate(home)
 	s.failOver(home)
 	s.bringBack(home)

@@ -38,6 +38,13 @@ func OwnProcessors() ProcessorTimes {
 	return averageProcessor(string(stat), allowed.IsSet)
 }
 
+// OwnProcessorCount returns how many processors this process may use now.
+func OwnProcessorCount() int {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(os.Getpid(), &allowed) // OwnProcessors is then zero too.
+	return max(allowed.Count(), 1)
+}
+
 func averageProcessor(stat string, allowed func(core int) bool) ProcessorTimes {
 	var ticks ProcessorTimes
 	var cores time.Duration

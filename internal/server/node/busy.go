@@ -6,6 +6,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/capacity"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
@@ -33,7 +34,7 @@ func (p *plane) measure(statusReport *cell.StatusReport) {
 	if now := p.now().Mono; m.gauge.Due(now) {
 		next := reading{now, p.iterations.Total(), processTime(), proc.OwnProcessors().Busy()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
-		m.gauge.Read(now, statusReport, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		m.gauge.Read(now, statusReport, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last, p.preemptibleShare()), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
 		m.compactionRoom = p.compactionRoom.Load()
 		m.last = next
 	}
@@ -41,8 +42,14 @@ func (p *plane) measure(statusReport *cell.StatusReport) {
 	statusReport.Use.CompactionBytes = m.compactionRoom
 }
 
-func (r reading) busySince(last reading) float64 {
-	return float64(max(r.loop-last.loop, r.process-last.process, r.cores-last.cores)) / float64(r.at-last.at)
+// busySince counts the share of the cores that preemptible tasks have had as idle.
+func (r reading) busySince(last reading, preemptible float64) float64 {
+	elapsed := float64(r.at - last.at)
+	return max(float64(max(r.loop-last.loop, r.process-last.process))/elapsed, float64(r.cores-last.cores)/elapsed-preemptible)
+}
+
+func (p *plane) preemptibleShare() float64 {
+	return float64(p.runner.PreemptibleLoad()) / float64(job.Core) / float64(proc.OwnProcessorCount())
 }
 
 func processTime() time.Duration { return proc.OwnTime() / time.Duration(workThreads()) }

@@ -12,6 +12,8 @@ type machineProbe struct {
 	busy  chan float64 // The event loop empties this in each iteration, and is not woken for it.
 	began time.Time
 	last  reading // It is zero if the node has had a light load since.
+
+	preemptible func() float64 // See reading.busySince.
 }
 
 func newMachineProbe() machineProbe {
@@ -29,7 +31,7 @@ func (p *machineProbe) review(rate float64) {
 	next := reading{at: now, process: processTime(), cores: now - proc.OwnProcessors().Idle}
 	if p.last.at != 0 {
 		select {
-		case p.busy <- next.busySince(p.last):
+		case p.busy <- next.busySince(p.last, p.preemptible()):
 		default:
 		}
 	}
