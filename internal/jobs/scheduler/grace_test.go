@@ -62,3 +62,13 @@ func TestATaskThatIsSlowToStopNeverRunsTwice(t *testing.T) {
 		})
 	}
 }
+
+// TestFleetJobSeeds found this with seed 5.
+func TestAJobEndsThoughItsLastTaskStopsInTheCellThatItHasLeft(t *testing.T) {
+	for _, lastWord := range []string{"pass 0s", "write e1", "kill-leader east"} {
+		s := newStory(t, "found 1 east west north", "pass 10s")
+		name := s.nameIn("east", "report")
+		s.expect(t, "starts on e1", "run name: "+name+", grace: 1m, command: [linger, 20s]", "pass 5s")
+		s.expect(t, name+": stopped", "stop "+name, "move east", "pass 19s", lastWord, "pass 1m", "status "+name)
+	}
+}

@@ -127,6 +127,7 @@ func (b *Board) wakeResting() {
 		} else {
 			t.resting = false
 			t.reconcile()
+			t.part.conclude() // It may have been waiting for this task's last run alone.
 		}
 	}
 }

@@ -111,6 +111,7 @@ func (d *Shard) TakeOver(r Release) (accepted bool) {
 		if t := d.taskOf(run); t != nil && t.Stopping {
 			t.stoppedAt = min(t.stoppedAt, permitsEnd)
 			t.reconcile()
+			t.part.conclude()
 		}
 	}
 	if adopting {

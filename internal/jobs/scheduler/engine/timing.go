@@ -88,9 +88,6 @@ type Due struct {
 
 // KeepTime accepts the runs that are due, and fails the jobs that are past their time limits. It returns those that are held.
 func (d *Shard) KeepTime() (due []Due) {
-	if !d.active() { // It may yet be told of a later run.
-		return nil
-	}
 	for _, name := range d.namesOf(d.timed, (*part).isTimed) {
 		p, wall := d.parts[name], d.board.wall
 		p.enforceTimeLimit()
