@@ -3,7 +3,7 @@
 up --cells 2 --nodes 3 --batch 0 "${lean[@]}" "${quick[@]}" ${RANGES:+--node-flag=--ranges-per-node=$RANGES}
 must table alter default --feed 1h; heal
 record -rate 300 -size 2048 -large 0
-mass follow; sleep 3; mass ids -drops -rate 2000
+mass follow; within 60 grep -q open "$work/follow.log"; mass ids -drops -rate 2000
 for round in $(seq "${ROUNDS:-6}"); do
 	cells_may_stop
 	shuffle east-1 west-1; read -r home standby <<<"$shuffled"

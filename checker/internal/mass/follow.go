@@ -3,6 +3,7 @@ package mass
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -126,6 +127,7 @@ func FollowMain([]string) error {
 	if !start.catchUp(time.Minute) {
 		return errors.New("the feed did not open")
 	}
+	fmt.Println("the feed is open")
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	var wg sync.WaitGroup
