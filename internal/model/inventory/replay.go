@@ -12,6 +12,9 @@ import (
 // been closed since. The row `replaying` says how far it has come, so that any caller can resume it, and none writes a cart
 // again, which would repeat that in the change feed. See journal/6321-carts-at-the-peak.md.
 
+// replayAtOnce is how many of a page's commands may be on their way, so that they share their rounds of replication.
+const replayAtOnce = 8
+
 // A DroppedWrite is a write that a failover left in the old cell.
 type DroppedWrite struct {
 	Key, Value []byte
@@ -106,15 +109,35 @@ func (c call) writePage(shard Shard, page DroppedPage, stillSettled kv.Op, row k
 	if len(all) == 0 && !isLast {
 		all = append(all, nil)
 	}
+	var commands []kv.Command
 	for i := mark.batches; i < len(all) && err == nil; i++ {
 		if mark.batches, mark.torn = i+1, i+1 < len(all); !mark.torn && !isLast {
 			mark = replayMark{place: page.Next, torn: page.Torn, writes: mark.writes + uint64(len(page.Writes))}
 		}
 		advance := kv.Op{Kind: kv.Put, Key: shard.key(rowReplaying), If: unchanged(row), Value: mark.encode()}
-		err = mustHold(c.exec(Carts, kv.Command{Ops: slices.Concat([]kv.Op{stillSettled, advance}, all[i])}))
+		commands = append(commands, kv.Command{Ops: slices.Concat([]kv.Op{stillSettled, advance}, all[i])})
 		row = kv.Item{Found: true, Value: advance.Value}
 	}
+	for len(commands) > 0 && err == nil {
+		var done int
+		done, err = c.writeTogether(commands[:min(len(commands), replayAtOnce)])
+		commands = commands[done:]
+	}
 	return row, err
+}
+
+// writeTogether sends commands at once, of which each holds only after the one before. It returns how many have taken effect,
+// which is at least one unless it fails. The next has overtaken its predecessor, or has met another caller.
+func (c call) writeTogether(commands []kv.Command) (done int, _ error) {
+	results := make([]kv.Result, len(commands))
+	err := c.each(len(commands), func(c call, i int) (err error) {
+		results[i], err = c.exec(Carts, commands[i])
+		return err
+	})
+	for done < len(results) && results[done].Code == kv.OK {
+		done++
+	}
+	return done, mustHold(results[0], err)
 }
 
 // replayOps returns the writes that take a shard through a page. It leaves out each that a later one replaces, unless it is a

@@ -33,7 +33,11 @@ func (s *keptShard) keepOpen(t *actor.Task) {
 		t.Until(actor.Forever, func() bool { return !s.knownOpen() })
 		tried := s.Span.Revision
 		if s.holdsUp = s.reopen(s.driver(t, replayTimeout), s.PlacedShard); s.holdsUp != nil {
-			t.Until(passEvery, func() bool { return s.Span.Revision != tried })
+			pause := passEvery
+			if errors.Is(s.holdsUp, errSalvageNotReady) {
+				pause /= 5
+			}
+			t.Until(pause, func() bool { return s.Span.Revision != tried })
 		}
 	}
 }
