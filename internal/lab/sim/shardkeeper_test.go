@@ -299,7 +299,9 @@ func TestStoryANewShardOpensInASpanThatWasFailedOver(t *testing.T) {
 		old := sh.failOverAfter(func() { sh.sell(3, nil, false) })
 
 		sh.cell = sh.addCell()
-		sh.must(sh.until(patience, func() bool { return len(sh.chronicle.Map.Cells) == 4 }), "the new cell did not register")
+		sh.must(sh.until(patience, func() bool {
+			return slices.ContainsFunc(sh.chronicle.Map.Shards(), func(s fleet.PlacedShard) bool { return s.Cell == sh.cell.name })
+		}), "the new cell got no shard")
 		sh.must(sh.shard().Span.LossEpoch != 0, "the scene is not set: the new shard has no loss epoch")
 		sh.mustOpenByItself()
 		sh.sell(1, nil, false)
