@@ -114,6 +114,38 @@ func TestAReplayGivesTheFeedEachDroppedChangeOnce(t *testing.T) {
 	})
 }
 
+// A backwardDriver runs the last branch first, so that each command of a replay overtakes the one before.
+type backwardDriver struct{ driver }
+
+func (d backwardDriver) Each(n int, f func(inventory.Driver, int)) {
+	for i := n - 1; i >= 0; i-- {
+		f(d, i)
+	}
+}
+
+func TestAReplayLosesNoWriteWhoseCommandComesTooSoon(t *testing.T) {
+	const stock, carts = 4000, 250
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", stock)
+		shard := st.shard(east)
+		st.stalled[shard] = st.now + time.Hour
+		for range carts {
+			st.requireCode("", st.buy(east, mugs(1)))
+		}
+		shard.failOver(st.now)
+		shard.addStandby()
+		clear(st.stalled)
+		fetches := 0
+		st.requireCode("", st.inv.Reopen(backwardDriver{st.driver()}, east, uint64(shard.role.LossEpoch), shard.wholeSince, func(_ inventory.Driver, _ uint64, place []byte) (inventory.DroppedPage, error) {
+			fetches++
+			return shard.firstRetiredSince(0).page(place, 10*carts), nil
+		}))
+		st.require(fetches == 1, "the replay began %d times", fetches)
+		left, err := st.inv.Stock(st.driver(), "mug")
+		st.require(err == nil && left.Available == stock-carts, "the count gave %+v, %v", left, err)
+	})
+}
+
 func TestAReplayResumesWhereItsOldCellDiedOrIsGivenUpThere(t *testing.T) {
 	for _, givesUp := range []bool{false, true} {
 		tell(t, twoCells, func(st story) {
