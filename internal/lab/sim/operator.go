@@ -158,7 +158,7 @@ func (o *operator) salvage(s *site) {
 			if o.tally[writeSalvaged] += len(page.Writes); page.Partial {
 				o.note(salvagePartial, nil)
 			}
-			o.chronicle.Salvaged(page.Writes)
+			o.chronicle.Salvaged(s.name, page)
 			cursor = page.Next
 			return nil
 		})

@@ -105,7 +105,7 @@ func (t *tale) failOver(cut, cutOff kv.Timestamp, loss adminapi.Millis, salvaged
 	t.span.Epoch, t.span.Home, t.span.Standby = 2, west, nil
 	t.revise(fleet.Serving)
 	for _, w := range salvaged {
-		t.Salvaged([]fleet.DroppedWrite{{Value: w.Ops(0)[1].Value, Version: versionOf(w)}})
+		t.Salvaged(east.Cell, fleet.SalvagePage{Writes: []fleet.DroppedWrite{{Value: w.Ops(0)[1].Value, Version: versionOf(w)}}})
 	}
 }
 
