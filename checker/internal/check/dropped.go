@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cellstone/checker/internal/history"
 )
@@ -88,6 +89,9 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 		// No rule can keep a write at a standby whose disks are put back to before it. It must still be stated and listed.
 		restored := c.setbackOf(cut.stream.Standby, d.Begin, copiedBy) != nil
 		waited := d.Wait || c.TableWaits()
+		if waited && c.adoptedInstead(cut.failover, cut.stream.Standby) {
+			continue
+		}
 		if !c.expect("dropped-safe", !waited || !cut.Whole) {
 			c.fail("dropped-safe", "%v had waited, and the failover called itself whole", d.Call)
 		}
@@ -95,6 +99,17 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 			c.fail("dropped-safe", "%v; status had vouched for all up to %v, and an acknowledgment was %v", d.Call, cut.vouched, safe)
 		}
 	}
+}
+
+// adoptedInstead reports whether a cell went back in mid failover, and the operator adopted the new home because the command had not succeeded.
+// That gives up a keeper's log. A salvage must still list what is gone.
+func (c *checker) adoptedInstead(f *failover, heir string) bool {
+	i := slices.IndexFunc(c.Notes, func(n history.Note) bool {
+		return n.Begin >= f.Begin && (n.Exit == 0 && strings.Contains(n.Command, "cell failover "+f.Cell) ||
+			strings.Contains(n.Command, "cell adopt "+heir))
+	})
+	return i >= 0 && strings.Contains(c.Notes[i].Command, "cell adopt ") &&
+		slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.at > f.Begin && s.at < c.Notes[i].Begin })
 }
 
 func (c *checker) checkCut(cut *cut) {

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/cellstone/checker/internal/history"
 )
 
@@ -10,13 +12,17 @@ func (c *checker) checkRedis(l *ledger, failovers []*failover) {
 	for i, row := range l.Rows {
 		place[row.ID] = int64(i + 1)
 	}
+	adopted := slices.DeleteFunc(slices.Clone(failovers), func(f *failover) bool {
+		return !slices.ContainsFunc(f.Streams, func(s history.Stream) bool { return c.adoptedInstead(f, s.Standby) })
+	})
 	var newest frontier[*history.Call]
 	for _, call := range l.calls {
 		if call.Outcome != history.OK || call.Kind == history.Remote || call.Protocol != history.Redis && !l.kept(call) {
 			continue
 		}
 		if call.Protocol == history.Redis {
-			droppable := mayDrop(failovers, call.Begin, call.End) && !(c.TableWaits() && call.Kind == history.RedisWrite)
+			droppable := mayDrop(failovers, call.Begin, call.End) && (!c.TableWaits() || call.Kind != history.RedisWrite ||
+				slices.ContainsFunc(adopted, func(f *failover) bool { return call.Begin < f.End }))
 			if droppable && place[call.ID] == 0 {
 				continue
 			}
