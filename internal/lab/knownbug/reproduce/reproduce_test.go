@@ -35,7 +35,7 @@ type script struct {
 	// Most scripts keep their files in memory, so that the syncs of many fleets do not wait for one disk.
 	realDisk bool
 
-	// The script of a bug that is fixed has no mark. It must set its scene, and pass.
+	// The script of a bug that is fixed, or that no longer shows, has no mark. It must set its scene, and pass.
 	fixed bool
 }
 

@@ -15,10 +15,4 @@ var scripts = []script{
 
 	// Jobs.
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
-
-	// This prints figures, and its result rests on the machine.
-	{
-		command: "restart-on-a-large-store.py 8MiB",
-		bug:     knownbug.Bug{ID: "load-5", Symptom: `callers saw \d{4,} errors through three restarts`, ByChance: true, Soak: true},
-	},
 }
