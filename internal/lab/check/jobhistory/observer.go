@@ -130,6 +130,7 @@ func (r *Record) hear(p *Process, tick canary.Tick, now time.Duration) {
 		p.Finished = now
 	}
 	if tick.Write != nil {
+		tick.Write.SentAfter = max(tick.Write.SentAfter, p.Began) // Its first writes can come before any heartbeat, but not before its orders.
 		r.Writes = append(r.Writes, Write{Job: p.Job, Task: p.Task, Epoch: p.Epoch, By: "the task", Write: *tick.Write})
 	}
 }
