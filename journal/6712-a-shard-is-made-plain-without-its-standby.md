@@ -23,6 +23,11 @@ A restore leaves the row out, because another fleet's revision could be higher t
 A cell had shards from the moment that it registered. If it was then destroyed, and the directory restored, nobody knew its name, and a story left 5 of 600 units in a shard that no layout listed.
 We could have let a repair take such units back, but nothing would have told anybody to run it. A cell now has no shards until two earlier cells have stored its name, which is already the rule for copies. Until then its shoppers use other cells.
 
+## A shard that reopened too early
+
+Seed 6717139 of `TestHastyOperatorSeeds` failed a shard over twice, the second time to a copy that had been restored to nothing. The keeper waited only for the first failover's cut-off, replayed that one's carts, and opened the shard
+35 ms before the second was found to have a gap. It now waits for every cut-off. `TestStoryAShardIsNotReopenedUntilEveryFailoverHasItsCutOff` shows it.
+
 ## A forgotten cell's part
 
 A new per-cell table gave a part to every forgotten cell on purpose ([6330](6330-a-table-for-each-cell.md)), since programs find the name in old carts' ids and beside their customers. It now does so only if the fleet has an inventory, or that cell has another part.

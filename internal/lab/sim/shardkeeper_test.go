@@ -449,3 +449,34 @@ func TestStoryANewCellThatTheFleetForgetsHasStrandedNoUnits(t *testing.T) {
 		sh.mustHaveSold(0)
 	})
 }
+
+// The promoted copy is from before the first failover, so that one's carts seem to be all that it lacks.
+func TestStoryAShardIsNotReopenedUntilEveryFailoverHasItsCutOff(t *testing.T) {
+	settings := plainFleet()
+	settings.cells = 2
+	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+		sh.sell(1, nil, true)
+		var goBack func()
+		first := sh.failOverAfter(func() { goBack = sh.cell.prepareRestore() })
+		first.calm()
+		sh.mustOpenByItself()
+		sh.must(sh.until(fleetPatience, func() bool { return sh.shard().Span.Standby != nil }), "the shard has no standby")
+		sh.wait(3 * time.Second)
+
+		second := sh.site(sh.shard().Span.Home.Cell)
+		second.each((*machine).cutPower)
+		goBack()
+		sh.wait(5 * time.Second)
+		sh.routes.detained = func(p *rangeCall) bool {
+			return p.to == sh.directory && bytes.Contains(p.cmd.Ops[0].Value, []byte(`"cuts":`))
+		}
+		sh.failOverAtAnyLoss(second)
+		sh.routes.detained = nil
+		sh.mustStay(adminapi.ShardNeedsRepair, "--repair")
+
+		sh.heal()
+		sh.adoptHomesThatWentBack()
+		sh.settle()
+		sh.gives("")(sh.inv.Repair(sh.driver(), sh.listRows, true))
+	})
+}

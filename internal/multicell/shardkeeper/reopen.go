@@ -76,7 +76,7 @@ func salvage(d TaskDriver, placed fleet.PlacedShard, settled fleet.Epoch, place 
 		return page, errNeedsRepair
 	case old == nil:
 		return page, nil
-	case !old.CutKnown: // The failover may turn out to be whole, and to need no replay.
+	case placed.Span.AwaitsCut(): // A failover may turn out to be whole, and to need no replay, or to have promoted a copy with a gap.
 		return page, fmt.Errorf("%w, but its new home has yet to report what it took over", errSalvageNotReady)
 	}
 	timeout := pageTimeout
