@@ -71,11 +71,22 @@ A standby's span has four or five ranges, which never split for load. One node l
 - The benchmark of carts called it wrong when a failover dropped a durable shard's hold, which [P29](../docs/promises/p29-durable-orders.md) allows. Its copies could not hold carts at all.
 
 ## Durable carts
-The callers were inside their regions, in nine processes. Each cell had ten shards, with keepers. The carts had deep stock, and a fifth were held first. The standing order was `--failover-after 5s --max-loss 30s`.
+The callers were inside their regions, with one process on each machine. Each cell had ten shards, with keepers. The carts had deep stock, and a fifth were held first. The standing order was `--failover-after 5s --max-loss 30s`.
+A whole cell was cut off and then lost its power, with every node on the kind of disk that drops unsynced writes. It came back 30 s later. Each run with a fault lasted 40 s.
 
-| Carts/s | For | Placed | p50, p99 (ms) | Nodes' cores | |
-| --- | --- | --- | --- | --- | --- |
-| 50,000 | 20 s | All | 220, 860 | 36 | Every answer was right. |
-| 150,000, and one cell's power cut at 12 s | 40 s | 37 to 77%, by process | | 37 | The other cells placed 73 to 85% of their held carts. **The standing order was held back for want of room,** so the dead cell's carts waited until it returned. |
+| Nodes | Carts/s | The cut | The other cells placed, of all and of held carts | The dead cell's callers placed | Its held carts worked after | p50 before the cut (ms) | Nodes' cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before `539708d2`, 9 callers | 50,000 | None | All | | | 220 | 36 |
+| | 150,000 | At 12 s | 37 to 77%; 73 to 85% | 49 to 76% | **Only once it was back** | 400 to 2,300 | 37 |
+| `319fcbba`, 12 callers | **75,000** | At 17 s | **99.99%; 100%** | 98.7% | **14 s** | 190 | 35 |
+| | 150,000 | At 17 s | 87% and 79%; 95% and 86% | 81% | 14 s | 250 to 660 | 45 |
 
-The second rate was too much before the fault: the median was 0.4 to 2.3 s. Every cart and item was read back and was right, but we did not wait for the closing `inventory check`.
+**No acknowledged order was lost, and the targets for a lost cell hold at a quarter of the peak.** 300,000 was not tried. Every cart and item was read back, but at 150,000 we did not wait for the closing `inventory check`.
+A cart of the dead cell that was sent during the failover waited for it, and was then refused as `shard_closed`. The 14 s run to the first answer that placed one; that call had been sent at 12 s.
+
+- In the first cut, the standing order was held back for want of room. It no longer is.
+- At 150,000, up to 10% failed in some seconds before the cut, and about as many in the 11 s after it. **The share fell to about half only when the failover ended.** We suppose that the new standbys' backfills did that, and did not trace it.
+- A cart costs its caller 200 µs of CPU. A sixth of that is the goroutine that watches for its cell's death.
+
+## The question for ten machines a cell
+If the busiest loops wait for the kernel's run queue, then three nodes on a machine should hold more than five. Do they, and what is completed when 1,200,000 writes/s are offered?
