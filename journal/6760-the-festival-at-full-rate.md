@@ -90,3 +90,26 @@ A cart of the dead cell that was sent during the failover waited for it, and was
 
 ## The question for ten machines a cell
 If the busiest loops wait for the kernel's run queue, then three nodes on a machine should hold more than five. Do they, and what is completed when 1,200,000 writes/s are offered?
+
+## The answer, at `66f5562b`
+**They hold more, and the target is missed by a factor of four.** The load had 12 processes, and 24 in the last run. The hosts again withheld up to 64% of a machine's time.
+
+| Offered | For | Nodes' cores | p50, p99 (ms) | Round trip p50, p99 | Load late (p99) | Errors | Lag p50, p99 | Longest stall |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **300,000** | 30 s | 33 | 13, 82 | 2.3, 40 | 9 ms | **0** | 0.2 s, 0.9 s | 0.3 s |
+| 600,000 | 40 s | 57 | 18, 172 | 4.5, 39 | 6 ms | 0.15% | 0.4 s, 21 s | 0.5 s |
+| 450,000, with faults | 180 s | 47 | 15, 340 | 3.0, 51 | 180 ms | 0.5% | 0.3 s, 6.5 s | 0.8 s |
+| 1,200,000 | 45 s | 86 | 41, 5,276 | 11, 127 | 5.1 s | 11% | 14 s, 45 s | 3.3 s |
+| The target | 180 s | 64 | p99 25 above the round trip's | | | 0 | p99 1 s | |
+
+Every answer was right. At 1,200,000 the fleet completed 1,209,000 writes/s, but a fifth of those were releases that refusals had caused, and it placed only two thirds of the orders.
+
+At 450,000 nothing failed for 70 s. The machine that lost its power at 60 s happened to lead the most wanted item. Its copyset's two other nodes then had all its ranges and a receiver, and refused calls until 20 s after it was back.
+The limping machine caused no error in its first 35 s. This cluster divided spans 18 times and took them back 5 times, for reasons that we did not log.
+
+## What remains
+- Give the event loop its share of the processor. A thread of its own at a higher priority is the first thing to try; it has not been tried.
+- Count a stream's writes as load when leaders are placed, and keep receivers and standbys off the node that leads the most wanted item.
+- A change of leader makes acknowledgments state an unknown lag for two round trips. On such machines that alone is over 1% of them, at times.
+- On the second cluster, the goroutine of a node's receivers stood still for 0.6 to 1.2 s several times, and used no CPU. It did not recur in the seconds that we traced on the third, where twice as much memory had been touched.
+- No run had callers' own ids or blocking calls of plain keys. The pause of 3% of a cell, and the saturated links, were not played.
