@@ -35,7 +35,7 @@ var All = []Drill{
 	crash, powerCycle, partition, rackLoss, slowNodes, sickNode, oldDisk, badDisk, wrongClock,
 	repair, reshape, chaos, churn, failover, calm,
 	backlog, reseed, lagLimit, splitBrain, directoryDown, metadataDown, regionLoss, cutLink,
-	cellDrain, rollingRestart, cellChaos, cartsDrill,
+	cellDrain, rollingRestart, cellChaos, cartsDrill, keepersDrill,
 	taskFailover, zombieTask, cellJobs, loan, elastic, festival,
 	overloadDrill, blockingOverload, midnight, stampede,
 }

@@ -14,8 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// Keepers is among All only in a program that names keepers. See node.NamesKeepers.
-var Keepers = Drill{
+var keepersDrill = Drill{
 	Name: "keepers", Summary: "Lose standbys, keepers and a region; checkout must go on, and lose no order",
 	Defaults: manyCells(Options{
 		Rate: 200, RecordRate: 100, LightRecord: true, Duration: time.Minute,

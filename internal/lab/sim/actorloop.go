@@ -44,7 +44,6 @@ func newActorLoop(p *process, config *multiraft.Config) *actorLoop {
 		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace, Alone: s.globe == nil, Jobs: d.jobs(),
 		StreamMemory:     s.settings.limits.streamMemory,
 		StreamThresholds: s.streamThresholds,
-		Keepers:          s.globe != nil && s.globe.settings.keepers,
 		BackfillRate:     s.settings.limits.backfillRate,
 		Skipped:          func() time.Duration { return p.cellTime.Skipped(p.time()) },
 		Missed:           p.cellTime.Missed,

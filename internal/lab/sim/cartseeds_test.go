@@ -53,9 +53,6 @@ func runSale(seed uint64, trace io.Writer, durable bool, waitOut func(*cartSale,
 	settings := randomFleet(w.dice)
 	settings.tables, settings.cell.nodes = settings.tables[:1], 3
 	settings.backlog = pick[uint64](w.dice, 64<<10, 64<<20, 64<<20)
-	if durable && seed%2 == 0 {
-		settings.keepers = true
-	}
 	return playFleet(w, settings, func(g *globe) {
 		keep := pick(g.dice, time.Second, 5*time.Second, time.Hour)
 		spec := adminapi.InventorySpec{Name: shopName, Shards: pick(g.dice, 1, 1, 2), Keep: adminapi.MillisOf(keep), WaitRemote: durable}
@@ -71,9 +68,7 @@ func runSale(seed uint64, trace io.Writer, durable bool, waitOut func(*cartSale,
 		if durable {
 			s.inTask(s.makeShardsDurable)
 		}
-		if settings.keepers {
-			s.endOnceAKeeperIsOverruled()
-		}
+		s.endOnceAKeeperIsOverruled()
 		selling := s.start(s.sell)
 		faults := tempt(g)
 		faults.blows = append(faults.blows, slices.Repeat([]blow{(*fate).splitBrain}, 1+len(faults.blows)/8)...)

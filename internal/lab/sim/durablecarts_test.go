@@ -166,13 +166,11 @@ func TestStoryAShardThatIsNoLongerDurableWaitsForItsDroppedCarts(t *testing.T) {
 
 func TestStoryAnInventoryIsDurableByDefaultOnlyWhereOrdersOutlastARegion(t *testing.T) {
 	for name, c := range map[string]struct {
-		cells            int
-		keepers, durable bool
-	}{"three regions": {3, true, true}, "two regions": {2, true, false}, "no keepers": {3, false, false}} {
+		cells   int
+		durable bool
+	}{"three regions": {3, true}, "two regions": {2, false}} {
 		t.Run(name, func(t *testing.T) {
-			settings := plainFleet()
-			settings.cells, settings.keepers = c.cells, c.keepers
-			tellOfShop(t, settings, time.Hour, func(sh *shop) {
+			tellOfShop(t, fleetOf(c.cells), time.Hour, func(sh *shop) {
 				for _, name := range []string{shopName, "new", "new"} {
 					sh.insist(directory.MethodCreateInventory, adminapi.InventorySpec{Name: name, ChooseWait: true})
 					sh.settle()
@@ -185,9 +183,7 @@ func TestStoryAnInventoryIsDurableByDefaultOnlyWhereOrdersOutlastARegion(t *test
 }
 
 func TestStoryADurableShardWithAKeeperSellsWithoutItsStandby(t *testing.T) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
 		sh.setDurable(true)
 		span := sh.shard().Span
 		home, standby := sh.site(span.Home.Cell), sh.site(span.Standby.Cell)

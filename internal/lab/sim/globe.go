@@ -50,7 +50,6 @@ type fleetSettings struct {
 	farDelay   time.Duration // One way, between cells.
 	unruliness float64       // The share of commands and answers that are lost, and late.
 	drift      float64       // The most by which a monotonic clock runs fast.
-	keepers    bool          // See directory.Config.Keepers.
 
 	logSize     int // Of a keeper's log. Zero for the default.
 	backlog     uint64

@@ -18,7 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// In these runs a hasty operator's fleet has keepers. A write that waited is owed for as long as a copy or a log has it. And
+// In these runs a hasty operator's plain table has keepers too. A write that waited is owed for as long as a copy or a log has it. And
 // while a span says that its failovers since then were whole, its home must serve it: a salvage will not do.
 
 const quickHastyKeeperSeeds = 4
@@ -37,11 +37,10 @@ func runHastyWithKeepers(seed uint64, trace io.Writer) Outcome {
 		w = w.withJobs()
 	}
 	settings := plainFleet()
-	settings.keepers = true
 	settings.cells = pick(w.dice, 2, 3, 3, 3, 3, 4)
 	settings.farDelay = pick(w.dice, 2*ms, 40*ms)
 	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
-	return playHasty(w, seed, settings)
+	return playHasty(w, seed, settings, (*hastyOperator).keepLogs)
 }
 
 type hastyLogs struct {
@@ -50,9 +49,6 @@ type hastyLogs struct {
 }
 
 func (o *hastyOperator) keepLogs() hastyPart {
-	if !o.settings.keepers {
-		return hastyPart{}
-	}
 	o.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 	o.settle()
 	l := hastyLogs{o, map[*receipt]fleet.Epoch{}}

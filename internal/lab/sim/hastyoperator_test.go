@@ -60,7 +60,6 @@ var hastyParts = []func(*hastyOperator) hastyPart{
 	(*hastyOperator).sellCarts,
 	(*hastyOperator).changeTables,
 	(*hastyOperator).submitJobs,
-	(*hastyOperator).keepLogs,
 }
 
 type hastyOperator struct {
@@ -87,13 +86,13 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	return playHasty(w, seed, settings)
 }
 
-func playHasty(w *world, seed uint64, settings fleetSettings) Outcome {
+func playHasty(w *world, seed uint64, settings fleetSettings, moreParts ...func(*hastyOperator) hastyPart) Outcome {
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
 		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, seed: seed, scheduler: actor.NewScheduler(nil)}
 		defer o.scheduler.Close()
 		o.limitTurnsByRate()
-		for _, begin := range hastyParts {
+		for _, begin := range slices.Concat(hastyParts, moreParts) {
 			o.parts = append(o.parts, begin(o))
 		}
 		o.keepShopping(pick(g.dice, 100*ms, 500*ms))

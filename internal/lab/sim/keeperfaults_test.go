@@ -16,9 +16,7 @@ import (
 
 // The old disks know of no keeper. If they answered the standby, its watermark would pass all that only the keeper has.
 func TestStoryAHomeThatIsRestoredToBeforeItsKeeperLeavesTheTailAhead(t *testing.T) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfFleet(t, settings, func(sc *scene) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.shoppers.running = false
 		sc.holdMarksBack()
 		sc.wait(3 * time.Second)
@@ -41,9 +39,7 @@ func TestStoryAHomeThatIsRestoredToBeforeItsKeeperLeavesTheTailAhead(t *testing.
 }
 
 func TestStoryAHomeThatDiesBeforeItsKeeperHasReachedItNeedsNoOperator(t *testing.T) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfFleet(t, settings, func(sc *scene) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.routes.detained = func(p *rangeCall) bool { return controlIn(&p.cmd).Keep != nil && p.to == sc.home }
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 		sc.expect("a keeper was named", func() bool { return sc.span().Keeper != nil })
@@ -59,9 +55,7 @@ func TestStoryAHomeThatDiesBeforeItsKeeperHasReachedItNeedsNoOperator(t *testing
 
 // The directory cannot tell such a keeper that it counts, so a failover may pass it over.
 func TestStoryACandidateKeeperConfirmsNothing(t *testing.T) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfFleet(t, settings, func(sc *scene) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.routes.detained = func(p *rangeCall) bool { return p.callsMethod("log-report") }
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 		sc.expect("a keeper was named", func() bool { return sc.span().Keeper != nil })
@@ -76,9 +70,7 @@ func TestStoryACandidateKeeperConfirmsNothing(t *testing.T) {
 }
 
 func TestStoryARestoredDirectoryLearnsOfTheKeeperBeforeItFailsTheHomeOver(t *testing.T) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfFleet(t, settings, func(sc *scene) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		before := sc.directory.backUp()
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 		sc.expectKeeper()
@@ -169,7 +161,6 @@ func TestStoryAKeeperOfHundredsOfRangesConfirmsInTimeAndGivesItsTail(t *testing.
 
 func TestStoryAPerCellTableKeepsItsWaitingWritesAndItsHome(t *testing.T) {
 	settings := withProfiles(plainFleet())
-	settings.keepers = true
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: profiles.Name, Keeper: new(true)})
 		sc.settle()
@@ -196,9 +187,7 @@ func TestStoryAPerCellTableKeepsItsWaitingWritesAndItsHome(t *testing.T) {
 
 // Only the keeper and the old home have the order, so the shard must not open as if it had them all.
 func TestStoryADurableShardWhoseKeeperWasOverruledNeedsARepair(t *testing.T) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
 		sh.setDurable(true)
 		span := sh.shard().Span
 		home, standby, keeper := sh.site(span.Home.Cell), sh.site(span.Standby.Cell), sh.site(span.Keeper.Cell)

@@ -20,7 +20,6 @@ func TestKeeperSeeds(t *testing.T) {
 func runFleetWithKeepers(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	settings := randomFleet(w.dice)
-	settings.keepers = true
 	settings.tables = slices.Clone(settings.tables)
 	if len(settings.tables) == 1 || isBare(settings.tables[1]) {
 		settings.tables = []adminapi.TableSpec{plainTable, {Name: "payments", Replicas: 3}}

@@ -21,7 +21,6 @@ import (
 // that waited is lost.
 
 func tellOfKeepers(t *testing.T, settings fleetSettings, story func(*scene)) {
-	settings.keepers = true
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, Keeper: new(true)})
 		sc.settle()

@@ -183,7 +183,7 @@ func (p *rangeCall) carry(from, to *site, size int, arrive func()) {
 
 func (p *rangeCall) arrive(at *process) {
 	g := p.site.world
-	if fleet := p.site.globe; fleet != nil && fleet.settings.keepers {
+	if fleet := p.site.globe; fleet != nil {
 		if keep := controlIn(&p.cmd).Keep; keep != nil {
 			fleet.chronicle.Confirmed(keep.Covers, keep.Epoch, keep.Copied)
 		}
@@ -236,7 +236,7 @@ func (p *rangeCall) witness(at *machine, arrived time.Duration, result kv.Result
 	case result.Code != kv.OK || g == nil:
 	case op.Kind == kv.Call && p.cmd.Table == cell.GroupTable && p.site == g.directory:
 		g.overhear(result.Items[0].Value, arrived)
-	case op.Kind == kv.Control && g.settings.keepers && controlIn(&p.cmd).Keep != nil:
+	case op.Kind == kv.Control && controlIn(&p.cmd).Keep != nil:
 		deflated, _ := eval.ParseAnswer(result, new(eval.Kept))
 		entries, _ := eval.Inflate(deflated)
 		g.chronicle.Logged(entries)

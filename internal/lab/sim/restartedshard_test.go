@@ -244,9 +244,7 @@ func TestStoryAShardNeedsARepairOnceItsStandbyShowsThatItLostAnOrder(t *testing.
 // In the rest it is the keeper that is dead.
 
 func tellOfKeptShop(t *testing.T, story func(sh *shop, keeper *site)) {
-	settings := plainFleet()
-	settings.keepers = true
-	tellOfShop(t, settings, time.Hour, func(sh *shop) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
 		sh.setDurable(true)
 		story(sh, sh.site(sh.shard().Span.Keeper.Cell))
 	})

@@ -40,7 +40,7 @@ type draft struct {
 	pace Pace
 	rand *rand.Rand
 
-	jobs, namesKeepers bool // See Config.
+	jobs bool // See Config.
 
 	changed bool
 	events  []event // For the log, once the draft is stored.

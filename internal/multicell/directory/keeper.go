@@ -61,9 +61,7 @@ func (k keeperRules) tend(s fleet.Span) {
 
 func hasCandidate(s fleet.Span) bool { return s.Keeper != nil && s.Keeper.Candidate }
 
-func (k keeperRules) wanted(s fleet.Span) bool {
-	return k.namesKeepers && k.tableOf(s).WantsKeeper()
-}
+func (k keeperRules) wanted(s fleet.Span) bool { return k.tableOf(s).WantsKeeper() }
 
 // due reports whether a span lacks a keeper that it could have. A new span gets its standby first, which takes a moment.
 func (k keeperRules) due(s fleet.Span) bool {

@@ -81,7 +81,6 @@ type keptSpan struct {
 func newKeptSpan(t *testing.T, cells int) keptSpan {
 	w := newWorld(1, t.Fatalf)
 	t.Cleanup(w.scheduler.Close)
-	w.keepers = true
 	w.elect()
 	w.growTo(cells)
 	w.mustSettle(time.Minute)
@@ -391,7 +390,6 @@ func TestStatusNamesTheHomesWhoseKeepersAreUnverified(t *testing.T) {
 // Each record is also held to fleet.Span.CheckFollows.
 func TestKeepersSettleAfterFaultsAndCommandsInAnyOrder(t *testing.T) {
 	eachBackfill(t, 3, func(t *testing.T, w *world) {
-		w.keepers = true
 		w.elect()
 		w.growTo(3)
 		w.mustSettle(time.Minute)

@@ -20,7 +20,7 @@ const leastCellsForKeepers = 3
 // problems lists, for each table, the spans whose writes cannot count on a keeper.
 func (k keeperRules) problems() (problems []adminapi.Problem) {
 	for _, table := range k.Map.Tables {
-		if !k.namesKeepers || !table.WantsKeeper() {
+		if !table.WantsKeeper() {
 			continue
 		}
 		spans := k.spans(ofTable(table.Name))

@@ -17,7 +17,7 @@ const MethodCreateInventory = "create-inventory"
 // provideInventory lays out all of an inventory's tables in one draft, or none.
 func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi.Progress, _ error) {
 	if carts, exists := d.Map.Table(inventory.Carts.Name(spec.Name)); spec.ChooseWait {
-		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && d.namesKeepers && d.activeRegions() >= 3
+		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && d.activeRegions() >= 3
 	}
 	tables, err := spec.Tables()
 	if err != nil {

@@ -120,9 +120,6 @@ func (d *draft) checkTable(table fleet.Table) error {
 	if table.LagLimit < 0 || table.LagLimit > 0 && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a lag limit is above zero, and is for a table with standbys")
 	}
-	if table.Keeper && !d.namesKeepers {
-		return adminapi.Errorf(adminapi.Invalid, "bad_request", "this build has no keepers")
-	}
 	if (table.WaitRemote || table.Keeper) && table.NoStandby {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a table with no standby cannot make its writes wait for one")
 	}

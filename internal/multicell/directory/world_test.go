@@ -44,7 +44,6 @@ type world struct {
 
 	cells     []*modelCell
 	jobs      bool
-	keepers   bool
 	ranges    map[string]int // By table: those of each span.
 	unchecked bool           // A benchmark has no time for the invariants.
 }
@@ -69,7 +68,7 @@ func (w *world) elect() {
 	w.leader = w.scheduler.Go(func(t *actor.Task) {
 		d, err := Open(t, Config{
 			Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil },
-			Voters: w.describeVoters, Headroom: w.describeHeadroom, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs, Keepers: w.keepers,
+			Voters: w.describeVoters, Headroom: w.describeHeadroom, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs,
 		})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
@@ -157,7 +156,6 @@ func (w *world) settled() bool {
 		return false
 	}
 	d := newDraft(w.current.record.Value, w.current.view, w.current.cfg.Pace, nil)
-	d.namesKeepers = w.keepers
 	return d.unsettled() == ""
 }
 

@@ -132,7 +132,7 @@ func (l *Host) openDirectory(t *actor.Task) (*directory.Directory, error) {
 	}
 	return directory.Open(t, directory.Config{
 		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, Voters: c.Node.Voters,
-		Stored: stored, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil, Keepers: c.Keepers,
+		Stored: stored, Pace: c.Pace, Headroom: c.Headroom, Jobs: c.Jobs != nil,
 	})
 }
 

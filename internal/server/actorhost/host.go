@@ -97,7 +97,6 @@ type Config struct {
 	BackfillRate     int // See stream.Config.BackfillRate.
 	StreamThresholds stream.Thresholds
 	Pace             directory.Pace
-	Keepers          bool // See directory.Config.
 }
 
 // Jobs is what a node needs in order to schedule and to run tasks.

@@ -136,10 +136,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.NodeBacklogSize, "node-backlog-size",
 		"how much all the node's ranges together keep for their standbys; beyond it, the standbys that are furthest "+
 			"behind are backfilled again (default: a quarter of the disk)")
-	if NamesKeepers {
-		flags.Var(&c.KeeperLogSize, "keeper-log-size",
-			"how much the keepers' logs that the node leads hold together; beyond it, the largest confirm no more writes (default: a sixteenth of the disk)")
-	}
+	flags.Var(&c.KeeperLogSize, "keeper-log-size",
+		"how much the keepers' logs that the node leads hold together; beyond it, the largest confirm no more writes (default: a sixteenth of the disk)")
 	c.Access.AddFlags(flags)
 	c.Policy.AddFlags(flags)
 	c.Tasks.AddFlags(flags)

@@ -15,7 +15,6 @@ import (
 	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
-	"github.com/cellstone/cellstone/internal/server/node"
 )
 
 // fleetTableTimeout outlasts the minute for which a node waits for a fleet's new table, so that the node's own answer
@@ -60,7 +59,6 @@ func policyFlags(cmd *cobra.Command, spec *adminapi.TableSpec, replicas int) {
 	flags.Var((*millisFlag)(&spec.LagLimit), "lag-limit", "slow writes as the standby's lag nears this, and refuse them beyond it; 0 is no limit")
 	flags.BoolVar(&spec.WaitRemote, "wait-remote", false, "acknowledge every write only once the standby has it")
 	flags.BoolVar(&spec.Keeper, "keeper", false, "log the latest writes in a third cell, so that those which wait outlast a lost standby; --wait-remote implies it")
-	flags.Lookup("keeper").Hidden = !node.NamesKeepers
 	feedFlag(cmd, &spec.Feed)
 }
 

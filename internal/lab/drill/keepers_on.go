@@ -1,5 +1,0 @@
-//go:build keepers
-
-package drill
-
-func init() { All = append(All, Keepers) }
