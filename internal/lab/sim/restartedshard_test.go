@@ -39,7 +39,7 @@ func TestStoryAShardThatRestartedWithoutItsStandbySellsOnlyOnAnOperatorsWord(t *
 				before, standby := sh.sell(3, nil, false), sh.standbyCell()
 				standby.each((*machine).cutPower)
 				powerCycle(sh.cell)
-				sh.failOverAndWait(standby)
+				sh.failOverUnverified(standby)
 				command := sh.cell.name + " --accept-loss"
 				sh.mustStay(adminapi.ShardUnconfirmed, command)
 				_, err := sh.inv.Place(sh.driver(), sh.newID(), mugs(1), nil, false)
@@ -78,7 +78,7 @@ func TestStoryAShardThatRestartedWithoutItsStandbyReopensOnceThatIsBack(t *testi
 		standby.each((*machine).cutPower)
 		sh.cell.each((*machine).cutPower)
 		sh.cell.each((*machine).start)
-		sh.failOverAndWait(standby)
+		sh.failOverUnverified(standby)
 		sh.mustStay(adminapi.ShardUnconfirmed, "its standby in "+standby.name)
 		standby.each((*machine).start)
 		sh.mustOpenByItself()

@@ -166,10 +166,13 @@ func (sh *shop) mustNotForget(s *site) {
 	}
 }
 
-// failOverAfter has the shard's home make some writes that its standby never gets, and then fails it over.
+// failOverAfter has the shard's home make some writes that its standby and its keeper never get, and then fails it over.
 func (sh *shop) failOverAfter(write func()) (old *site) {
 	old = sh.site(sh.shard().Span.Home.Cell)
 	link := sh.routes.bothWays(old, sh.site(sh.shard().Span.Standby.Cell))
+	if keeper := sh.shard().Span.Keeper; keeper != nil {
+		link = append(link, sh.routes.bothWays(old, sh.site(keeper.Cell))...)
+	}
 	sh.routes.cut(link)
 	write()
 	old.each((*machine).cutPower)

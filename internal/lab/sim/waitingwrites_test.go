@@ -84,6 +84,7 @@ func TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory(t *testi
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, WaitRemote: new(true)})
 		sc.settle()
+		sc.part(sc.home, sc.third) // The keeper.
 		sc.cutStandbyOffFromIdleHome()
 		writes, reads := answerTally{}, answerTally{}
 		for i := range 400 {
