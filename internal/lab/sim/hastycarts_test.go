@@ -34,6 +34,8 @@ type hastySale struct {
 
 	acceptedAt map[inventory.Shard]time.Duration // When a command that accepts a loss there last ended.
 	mayRaise   bool                              // A repair may have raised an item's stock to match its carts.
+
+	keeperOverruled bool
 }
 
 // A cartPromise is an acknowledged order or cancel.
@@ -59,6 +61,11 @@ func (o *hastyOperator) sellCarts() hastyPart {
 	if durable {
 		s.inTask(s.makeShardsDurable)
 	}
+	learned := o.learned
+	o.learned = func(span fleet.Span) {
+		s.noticeOverruledKeeper(span)
+		learned(span)
+	}
 	s.selling = s.start(s.sell)
 	return hastyPart{steps: []func(*site){s.acceptLoss, s.tryRepair}, recover: s.openShards, check: s.check}
 }
@@ -70,8 +77,21 @@ func (s *hastySale) require(holds bool, format string, args ...any) {
 	}
 }
 
-// lostNothing reports whether every copy has so far kept all that it had stored.
-func (s *hastySale) lostNothing() bool { return len(s.operator.wentBack) == 0 && !s.operator.gaveUp }
+// lostNothing reports whether every copy has so far kept all that it had stored, and every failover has read the inventory's logs.
+func (s *hastySale) lostNothing() bool {
+	return len(s.operator.wentBack) == 0 && !s.operator.gaveUp && !s.keeperOverruled
+}
+
+// noticeOverruledKeeper looks for a failover that went without one of the inventory's logs. That takes an operator's word.
+func (s *hastySale) noticeOverruledKeeper(span fleet.Span) {
+	_, _, ofInventory := inventory.SplitTableName(span.Table)
+	for _, r := range span.RetiredCopies {
+		unread := slices.ContainsFunc(span.RetiredLogs, func(log fleet.RetiredLog) bool { return log.Epoch == r.Epoch })
+		if ofInventory && r.Failover != 0 && r.Uncertain && unread && s.operator.tookRisk {
+			s.keeperOverruled = true
+		}
+	}
+}
 
 func (s *hastySale) sell(t *actor.Task) {
 	for callers := map[*site]*cartCaller{}; !s.operator.quiet; t.Sleep(s.between(0, 600*ms)) {

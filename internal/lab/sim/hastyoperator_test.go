@@ -66,6 +66,7 @@ type hastyOperator struct {
 	*receipts
 	snapshots map[*site][]cellSnapshot
 	gaveUp    bool // A cell may have been forgotten.
+	tookRisk  bool // The operator has adopted a cell, or accepted an unknown loss.
 	seed      uint64
 	parts     []hastyPart
 	scheduler *actor.Scheduler // For clients that are written as tasks.
@@ -216,6 +217,7 @@ func (o *hastyOperator) trust(s *site) {
 func (o *hastyOperator) adopt(s *site) { o.adoptAs(adminapi.AdoptRequest{Cell: s.name}) }
 
 func (o *hastyOperator) adoptAs(req adminapi.AdoptRequest) {
+	o.tookRisk = true
 	reply, err := ask[adminapi.Adopted](o.directory, directory.MethodAdopt, req)
 	o.step("adopt %+v: %d spans, %v", req, len(reply.Spans), err)
 	switch {
@@ -235,6 +237,7 @@ func (o *hastyOperator) failOver(s *site) {
 func (o *hastyOperator) failOverAs(req adminapi.FailoverRequest) {
 	s := o.site(req.Cell)
 	o.step("fail over %+v", req)
+	o.tookRisk = o.tookRisk || req.AcceptUnknown
 	held := o.census(s)
 	atHome := slices.DeleteFunc(slices.Clone(o.all), func(r *receipt) bool {
 		return r.excused || o.isDropped(r) || !slices.Contains(held[r], o.spanFor(r).Home)
