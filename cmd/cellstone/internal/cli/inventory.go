@@ -32,6 +32,7 @@ func (a *app) createInventoryCommand() *cobra.Command {
 	cmd.Flags().IntVar(&spec.Replicas, "replicas", spec.Replicas, "copies of each row in a cell, 3 or 5")
 	cmd.Flags().BoolVar(&spec.NoStandby, "no-standby", false, "never keep a copy in a second cell; losing a cell then loses its orders and its part of the stock")
 	durableFlag(cmd, &spec.WaitRemote)
+	cmd.Flags().Lookup("wait-remote").Usage += " (default: in a fleet of three regions)"
 	feedFlag(cmd, &spec.Feed)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if spec.Shards <= 0 || *keep <= 0 || spec.Replicas <= 0 {
@@ -59,7 +60,7 @@ func (a *app) createInventoryCommand() *cobra.Command {
 }
 
 func durableFlag(cmd *cobra.Command, durable *bool) {
-	cmd.Flags().BoolVar(durable, "wait-remote", false, "make it durable: every order and cancel waits for the standby, and shards reopen at once after a failover")
+	cmd.Flags().BoolVar(durable, "wait-remote", false, "make it durable: every order and cancel waits for a second cell, and shards reopen at once after a failover")
 }
 
 func (a *app) listInventories(ctx context.Context, node contact) error {

@@ -57,7 +57,7 @@ func policyFlags(cmd *cobra.Command, spec *adminapi.TableSpec, replicas int) {
 	flags.StringVar(&spec.Home, "home", "", "keep the homes in this `region or cell`, and the standbys in other regions")
 	flags.BoolVar(&spec.NoStandby, "no-standby", false, "keep no copy in a second cell; losing a cell then loses its part of the table")
 	flags.Var((*millisFlag)(&spec.LagLimit), "lag-limit", "slow writes as the standby's lag nears this, and refuse them beyond it; 0 is no limit")
-	flags.BoolVar(&spec.WaitRemote, "wait-remote", false, "acknowledge every write only once the standby has it")
+	flags.BoolVar(&spec.WaitRemote, "wait-remote", false, "acknowledge every write only once the standby or a keeper has it")
 	flags.BoolVar(&spec.Keeper, "keeper", false, "log the latest writes in a third cell, so that those which wait outlast a lost standby; --wait-remote implies it")
 	feedFlag(cmd, &spec.Feed)
 }
