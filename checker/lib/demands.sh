@@ -18,8 +18,8 @@ claim() {
 }
 # known_bug ID RULE... says that an open bug in docs/known-issues.md breaks these rules here. No other may break.
 known_bug() { bug=$1 bug_breaks=${*:2}; }
-# needs_keepers skips the scene if the program gives no span a keeper.
+# needs_keepers waits until some span has a keeper.
 needs_keepers() {
 	has_keepers() { [ "$(ask 'any(.spans[]; .keeper)' spans)" = true ]; }
-	within 20 has_keepers || { say "SKIPPED: no span has a keeper" >&3; exit 0; }
+	must_within 20 has_keepers
 }

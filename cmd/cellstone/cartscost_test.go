@@ -52,7 +52,7 @@ func newStockedFleet(b *testing.B, keep string) stockedFleet {
 		b.Cleanup(func() { c.Close() })
 		f.clients = append(f.clients, c)
 	}
-	insist[[]byte](b)(exec.Command(fleettest.Binary(b), "inventory", "create", "default", "--keep", keep, "--addr", addr, "--token", f.Token()).Output())
+	insist[[]byte](b)(exec.Command(fleettest.Binary(b), "inventory", "create", "default", "--keep", keep, "--wait-remote=false", "--addr", addr, "--token", f.Token()).Output())
 	for i := range 1000 {
 		f.items = append(f.items, fmt.Sprint("item-", i))
 	}

@@ -13,8 +13,9 @@ func TestAStandingOrderFailsADeadCellOverAndItsShardReopens(t *testing.T) {
 	t.Parallel()
 	const dead = "east-1"
 	sh := newFleet(t, "--cells=3", "--nodes=3", "--batch=0")
-	sh.ok("inventory", "create", "default")
-	sh.ok("inventory", "create", "outlet")
+	sh.ok("inventory", "create", "default", "--wait-remote=false")
+	sh.ok("inventory", "create", "outlet", "--wait-remote=false")
+	sh.ok("inventory", "create", "usual").has(`{"wait_remote": true}`)
 	sh.ok("cell", "policy").has(`{"state": "off"}`)
 	for _, bad := range []string{
 		"--failover-after=5s --max-loss=15s", "--failover-after=5s --for=1h", "--off --for=1h",
@@ -51,6 +52,7 @@ func TestAStandingOrderFailsADeadCellOverAndItsShardReopens(t *testing.T) {
 		t.Error("that is more than 12 s")
 	}
 	sh.ok("cell", "policy").has(`{"fenced": [{"cell": %q}]}`, dead)
+	sh.ok("inventory", "reopen", "usual", dead).has(`{"shards": [{"state": "open"}]}`) // It needs no old cell.
 	status := sh.ok("status").has(`{"failovers": [{"cell": %q, "ordered_by": %q}]}`, dead, order["given_by"])
 	status.has(`{"closed_shards": [{"inventory": "default", "shard": "east-1/0"}, {"inventory": "outlet"}]}`)
 
