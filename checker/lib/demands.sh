@@ -18,8 +18,8 @@ claim() {
 }
 # known_bug ID RULE... says that an open bug in docs/known-issues.md breaks these rules here. No other may break.
 known_bug() { bug=$1 bug_breaks=${*:2}; }
-# needs_keepers waits until some span has a keeper.
+# needs_keepers fails the check unless some span soon has a keeper.
 needs_keepers() {
 	has_keepers() { [ "$(ask 'any(.spans[]; .keeper)' spans)" = true ]; }
-	must_within 20 has_keepers
+	within 20 has_keepers || "$CHECKER" note "$work" -must false "no span has a keeper"
 }
