@@ -29,6 +29,16 @@ func (m *member) begin(saved *cell.Map) {
 	m.process.post(func() { m.process.host.Learn(saved) })
 	m.reportAt = m.process.site.now
 	m.process.post(m.report)
+	m.resumeFounding()
+}
+
+// resumeFounding lets a founder go on that has restarted while it is still the metadata range's only voter. Package membership
+// finds that out by asking the other nodes.
+func (m *member) resumeFounding() {
+	p := m.process
+	if voters := p.site.latest.Group().Voters(); p.machine.boots > 1 && len(voters) == 1 && voters[0].Node() == p.machine.id {
+		p.post(p.host.Vouch)
+	}
 }
 
 // learn takes news of the map. The copy on disk follows at leisure.
