@@ -137,16 +137,14 @@ func (o *Backlog) trim(now kv.Timestamp) bool {
 func (e *Evaluator) dropSlowest() {
 	meta := &e.batch.Meta
 	o := &meta.Span.Backlog
-	spare := o.spareForFollowers()
-	forKeeper := o.keeperNeeds() < spare
-	if forKeeper {
+	if spare := o.spareForFollowers(); o.keeperNeeds() < spare {
 		o.Keepers.Gap = spare
 	} else if f := o.slowest(); f != nil {
 		f.Lost = true
 	}
 	e.batch.Trim = o.trim(meta.Clock) || e.batch.Trim
-	// A keeper is passed over again and again, so what the followers still need must go on counting.
-	if forKeeper {
+	// Each follower may have the limit to itself. A keeper may not, since it can be passed over again and again.
+	if o.kept() {
 		if counted, _ := e.countTrimmed(); counted {
 			return
 		}
@@ -161,7 +159,8 @@ func (e *Evaluator) countTrimmed() (counted bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		o.Trimmed = min(o.Written, max(o.Trimmed, ReadMeta(codec.NewReader(entry)).Span.Backlog.Written-uint64(len(entry))))
+		end := ReadMeta(codec.NewReader(entry)).Span.Backlog.Written // It may count less than the whole entry.
+		o.Trimmed = min(o.Written, max(o.Trimmed, end-min(end, uint64(len(entry)))))
 		return true, nil
 	}
 	return false, nil

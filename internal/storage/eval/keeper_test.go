@@ -193,6 +193,18 @@ func TestASilentKeeperLetsNoSlowBackfillOutgrowTheBacklog(t *testing.T) {
 	}
 }
 
+// Seed 676252 showed this.
+func TestASilentKeeperAddsNothingToTheBacklogOfSilentFollowers(t *testing.T) {
+	r := newKeptHome(t, tables{standbyCopy, incomingCopy})
+	first := r.state.Meta.Span.Backlog.Floor
+	for range 2*16 + 4 { // Twice the limit, and a few entries.
+		r.write("k", strings.Repeat("x", 64<<10))
+	}
+	if backlog := r.state.Meta.Span.Backlog; backlog.Floor == first {
+		t.Errorf("the backlog has every entry: %+v", backlog)
+	}
+}
+
 func TestAColdHomeIsComparedWithItsKeepers(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*eval.LogExtent)

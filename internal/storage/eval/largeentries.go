@@ -51,7 +51,7 @@ func (l largeEntries) largest(o *Backlog) (size uint64) {
 func (e *Evaluator) addToBacklog(size int) {
 	meta := &e.batch.Meta
 	o := &meta.Span.Backlog
-	if limit := e.limits.BacklogSize; o.Size() > limit && o.Size() > limit+e.largeEntries.largest(o) {
+	for limit := e.limits.BacklogSize; o.Size() > limit && o.Size() > limit+e.largeEntries.largest(o); {
 		e.dropSlowest()
 	}
 	o.add(meta, size)
