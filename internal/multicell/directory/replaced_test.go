@@ -63,6 +63,21 @@ func TestAReplacedStandbyIsFreedOnlyOnProof(t *testing.T) {
 	}
 }
 
+// The old home never sent the successor what that took from a keeper's log.
+func TestATailIsNoSignThatASuccessorHasFollowedOtherDisks(t *testing.T) {
+	const copied, streamed, cut = 100, 150, 180
+	old := fleet.Follower{Copy: fleet.Copy{Cell: "west-1", Table: 2}, Stream: 7}
+	for sent, from := range map[kv.Timestamp]kv.Timestamp{streamed: cut + 1, streamed - 1: copied + 1} {
+		s := keepUntilProven(fleet.Span{ID: 1, Last: 9, Epoch: 1, Phase: fleet.Serving, Home: fleet.Copy{Cell: "east-1"}, Standby: &old}, copied)
+		s.RetiredCopies = append(s.RetiredCopies, fleet.RetiredCopy{Copy: s.Home, Epoch: 1, Failover: 1, Cut: cut, StreamedTo: streamed, CutKnown: true})
+		s.Epoch, s.Home.Cell, s.Standby = 2, "north-1", nil
+		figure := fleet.FinalFigure{Copy: old.Table, AwaitsSuccessor: true, SentToSuccessor: sent}
+		if kept := settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{figure}}}); kept[0].BoundaryEntries[0].From != from {
+			t.Errorf("with %d sent, the old standby is kept as %+v", sent, kept[0])
+		}
+	}
+}
+
 // Seed 5024 of TestHastyKeeperSeeds showed this: the old standby was down until its home and its successor had been restored.
 func TestAFigureFreesNoCopyOnceItsHomeHasGoneBack(t *testing.T) {
 	old := fleet.Follower{Copy: fleet.Copy{Cell: "west-1", Table: 2}, Stream: 7}
