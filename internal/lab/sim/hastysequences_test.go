@@ -75,7 +75,15 @@ func (o *hastyOperator) giveUp(s *site) {
 	o.failOverAs(adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: true})
 	held, owed := o.held[s], slices.DeleteFunc(slices.Clone(o.all), func(r *receipt) bool { return r.excused })
 	o.excuseAllBut(s, nil)
+	before := o.chronicle.Map
 	_, err := ask[adminapi.Forgotten](o.directory, directory.MethodForget, adminapi.ForgetRequest{Cell: s.name, All: true})
+	for _, span := range before.Spans {
+		for _, r := range span.RetiredCopies {
+			if err == nil && r.Cell == s.name && r.Failover != 0 {
+				o.forgotten[r.Copy] = true
+			}
+		}
+	}
 	o.step("forget %s: %v", s.name, err)
 	o.held[s], o.gaveUp, o.lastGivenUp = held, true, o.now
 	if refusal, failed := errors.AsType[*adminapi.Error](err); !failed {

@@ -24,7 +24,8 @@ type receipts struct {
 	checkouts []func()       // Of baskets. Each works once.
 	visitors  int
 
-	lastGivenUp time.Duration // When an operator last forgot a cell.
+	lastGivenUp time.Duration       // When an operator last forgot a cell.
+	forgotten   map[fleet.Copy]bool // The old homes that were deleted then.
 }
 
 // A receipt is for a key that is written once, unless it has shows.
@@ -59,7 +60,10 @@ type listing struct {
 }
 
 func newReceipts(g *globe) *receipts {
-	return &receipts{orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}, wentBack: map[*site]bool{}}
+	return &receipts{
+		orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}, wentBack: map[*site]bool{},
+		forgotten: map[fleet.Copy]bool{},
+	}
 }
 
 // spanFor returns the present record of a receipt's span, or the one that it began with if its table has been dropped.
@@ -239,11 +243,11 @@ func (rs *receipts) mustListLostOp(r *receipt, dropped, present bool) {
 	}
 }
 
-// leftNoRow reports whether a write's key had expired, or was a basket that had become a listed order, when its span was given up.
-// No backlog kept such a span's writes, so a salvage can list only its rows. A basket that was used again has one.
+// leftNoRow reports whether a write's key had expired, or was a basket that had become a listed order, when its span or its
+// old home was given up. No backlog then has the write, so a salvage can list only its rows. A basket that was used again has one.
 func (rs *receipts) leftNoRow(r *receipt) bool {
 	tag, isBasket := strings.CutSuffix(string(r.op.Key), "basket")
 	ordered := isBasket && r.key != tag+"return" && rs.listed[listing{tag + "order", false}]
 	expired := r.op.TTL != 0 && r.acked+r.op.TTL <= rs.lastGivenUp
-	return uint64(rs.spanFor(r).Emptied) > r.epoch && (ordered || expired)
+	return (uint64(rs.spanFor(r).Emptied) > r.epoch || rs.forgotten[r.home]) && (ordered || expired)
 }
