@@ -302,6 +302,22 @@ func TestStoryAKeeperThatHasMissedEntriesGoesOnButJoinsOnToNoStandby(t *testing.
 	})
 }
 
+// A standby that is cut off does not know that its stream is broken. If it were promoted, it would stay closed.
+func TestStoryAFailoverIsRefusedIfTheLogHasAGapThatTheStandbyKnowsNothingOf(t *testing.T) {
+	tellOfKeepers(t, withShortBacklog(), func(sc *scene) {
+		sc.part(sc.home, sc.standby)
+		sc.routes.detained = func(p *rangeCall) bool { // Neither gets anything, even by way of another cell.
+			return p.to == sc.home && (controlIn(&p.cmd).Keep != nil || pullIn(&p.cmd) != nil)
+		}
+		sc.overflowWatchedRange()
+		sc.routes.detained = func(p *rangeCall) bool { return p.to == sc.home && pullIn(&p.cmd) != nil }
+		sc.expect("a later write was confirmed", func() bool { return sc.answerTo(sc.waitedWrite()).Code == kv.OK })
+		sc.home.each((*machine).cutPower)
+		sc.mustRefuse(sc.home, anyLoss, adminapi.CodeUnknownLoss)
+		sc.routes.detained = nil
+	})
+}
+
 func TestStoryAHomeThatLacksWhatOnlyItsKeeperHasStaysClosed(t *testing.T) {
 	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.shoppers.running = false

@@ -32,18 +32,18 @@ func (s sighting) log(span fleet.Span, k fleet.Keeper) (_ fleet.LogReport, heard
 
 // checkLogs returns the worst fault among the logs of a span that has a standby, and the keeper that has it.
 //
-// A log is trimmed only as far as the standby has confirmed, and begins no later than the standby's backlog. So only a broken
-// stream can have left a gap. That one stands still, and can be compared with reports from other moments.
+// The reports are from different moments, and a log is trimmed as the standby goes on. So its Start shows a gap only beside a
+// broken stream, which stands still. A standby that is cut off does not know that it is broken, but the log has then Missed entries.
 func checkLogs(s fleet.Span, sightings map[string]sighting) (worst logFault, culprit fleet.Keeper) {
-	standby := sightings[s.Standby.Cell].standing(s, *s.Standby).stream
-	reached := standby.Watermark
+	standby := sightings[s.Standby.Cell].standing(s, *s.Standby)
+	reached := standby.stream.Watermark
 	for _, k := range s.WithoutCandidate().Keepers() {
 		report, heard := sightings[k.Cell].log(s, k)
 		fault := logsSound
 		switch {
 		case !heard:
 			fault = logSilent
-		case standby.Broken && report.Start > reached:
+		case standby.stream.Broken && report.Start > reached, standby.heard && min(report.Missed, report.Through) > reached:
 			fault = logDisjoint
 		case report.MayHaveGoneBack(s.Revision):
 			fault = logUnverified

@@ -313,7 +313,7 @@ func (k *keeper) report(t *actor.Task, bounds keyspace.Bounds) fleet.LogReport {
 	report := fleet.LogReport{Log: k.log, Through: throughOf(parts), Bytes: k.record.Value.size(), Fill: k.fill(), Full: k.isFull(t)}
 	report.Verification = fleet.Verification{Verified: true, SealedIn: parts[0].SealedIn}
 	for _, p := range parts {
-		report.Start, report.Ahead = max(report.Start, p.Start()), report.Ahead || p.Ahead
+		report.Start, report.Missed, report.Ahead = max(report.Start, p.Start()), max(report.Missed, p.Missed), report.Ahead || p.Ahead
 		if report.Verified = report.Verified && p.VerifiedIn == k.run; p.SealedIn != report.SealedIn {
 			report.SealedIn = 0
 		}
