@@ -108,6 +108,11 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites boo
 	if kept := s.KeptJobCopies(closure.Incomplete); len(kept) > 0 && (closure.Incomplete || closure.BelowMark) {
 		return waitForJobs(m, s.Home.Cell, kept[0].Cell), true
 	}
+	if i := slices.IndexFunc(s.RetiredLogs, func(r fleet.RetiredLog) bool { return r.Epoch+1 == s.Epoch }); closure.Incomplete && i >= 0 {
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has been promoted, but it or its keeper in %s has gone back to older data, so it may lack writes that waited; %s",
+			s.Home.Cell, s.RetiredLogs[i].Cell, adviseAdoption(s.Home.Cell))}, true
+	}
 	if closure.Incomplete {
 		cause, lacks := "failover", "writes that the old home has"
 		if s.Handover != 0 {
