@@ -108,3 +108,19 @@ func TestForgettingASalvageKeepsACopyThatHasSinceBecomeTheLast(t *testing.T) {
 		t.Fatal("the copy cannot be forgotten")
 	}
 }
+
+// Seed 685118 of TestHastyKeeperSeeds showed this: the old home had the last copy of writes from before its cut.
+func TestAnOldHomeIsNotForgottenByItsCutOnceItsSuccessorHasGoneBack(t *testing.T) {
+	old := fleet.RetiredCopy{Copy: fleet.Copy{Cell: "east-1", Table: 1}, Epoch: 1, Failover: 1, Cut: 100, CutKnown: true, DoubtKnown: true}
+	s := fleet.Span{ID: 1, Last: 9, Epoch: 2, Phase: fleet.Serving, Home: fleet.Copy{Cell: "west-1", Table: 2}, RetiredCopies: []fleet.RetiredCopy{old}}
+	for _, wentBack := range []bool{false, true} {
+		v := newView(0, fleet.Reading{}, 0)
+		v.observe(fleet.Report{RenewRequest: fleet.RenewRequest{Cell: "west-1"}, Spans: []fleet.SpanReport{{Span: s.ID, Enacted: true, BelowMark: wentBack}}})
+		d := newDraft(ledger{Map: &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{s}}}, v, Pace{Silence: time.Second, Rest: time.Second}, nil)
+		d.allCellsInOrder = true
+		_, err := d.forget(adminapi.ForgetRequest{Cell: "east-1", RetiredCopies: []adminapi.RetiredCopy{adminapi.NameRetiredCopy(s, old)}})
+		if kept := len(d.Map.Spans[0].RetiredCopies) > 0; kept != wentBack || (err != nil) != wentBack {
+			t.Errorf("the home went back: %v, and the old one is kept: %v, %v", wentBack, kept, err)
+		}
+	}
+}

@@ -72,7 +72,8 @@ func TestATailIsNoSignThatASuccessorHasFollowedOtherDisks(t *testing.T) {
 		s.RetiredCopies = append(s.RetiredCopies, fleet.RetiredCopy{Copy: s.Home, Epoch: 1, Failover: 1, Cut: cut, StreamedTo: streamed, CutKnown: true})
 		s.Epoch, s.Home.Cell, s.Standby = 2, "north-1", nil
 		figure := fleet.FinalFigure{Copy: old.Table, AwaitsSuccessor: true, SentToSuccessor: sent}
-		if kept := settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{figure}}}); kept[0].BoundaryEntries[0].From != from {
+		s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{figure}}})
+		if kept := settleWith(s, map[string]fleet.SpanReport{"west-1": {Ahead: map[keyspace.TableID]bool{old.Table: false}}}); kept[0].BoundaryEntries[0].From != from {
 			t.Errorf("with %d sent, the old standby is kept as %+v", sent, kept[0])
 		}
 	}
