@@ -29,4 +29,4 @@ We found that by reading. The script passed three times before the change, twice
 
 ## load-5
 
-Its mark was `ByChance`, so its script could fail nothing. The script is now an unmarked soak test, which fails if callers see errors. Twelve runs on a quiet machine gave no verdict, because we stopped them after 190 s. One run on three cores of a busy machine had no error, at 16,377 writes/s. That is too few to call the bug gone.
+Its mark was `ByChance`, so its script could fail nothing. The script is now an unmarked soak test, which fails if callers see errors. Twelve runs on a quiet machine gave no verdict, because we stopped them after 190 s. On three cores of a busy machine, `8defe093` failed it with 16,289 errors at 8,180 writes/s, and this code had none at 16,377 and at 13,682. Two runs are too few to call the bug gone.
