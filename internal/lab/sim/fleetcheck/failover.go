@@ -18,7 +18,7 @@ type failovers struct {
 	watermarks map[standby]fleet.Span
 	reported   map[standby]kv.Timestamp
 	salvaged   map[item]bool
-	maybeKept  map[item]bool   // Salvaged, from a list that could not tell.
+	calledLost map[item]bool   // Salvaged, from a list that should have no kept writes.
 	unreadable map[string]bool // Cells that are gone, with what they held.
 }
 
@@ -39,7 +39,7 @@ func newFailovers() failovers {
 	return failovers{
 		allowed: map[string]time.Duration{}, statements: map[route]adminapi.StreamStatus{}, watermarks: map[standby]fleet.Span{},
 		reported: map[standby]kv.Timestamp{}, salvaged: map[item]bool{}, unreadable: map[string]bool{}, unbounded: map[string]bool{},
-		maybeKept: map[item]bool{},
+		calledLost: map[item]bool{},
 	}
 }
 
@@ -74,19 +74,21 @@ func (f *failovers) statementOf(r fleet.RetiredCopy) adminapi.StreamStatus {
 // Salvaged notes the writes that an old home has listed.
 func (c *Chronicle) Salvaged(cell string, page fleet.SalvagePage) {
 	for _, dropped := range page.Writes {
-		maybeKept := page.Uncertain && c.hasNoCutOff(cell, dropped)
 		for _, w := range c.marked(dropped.Value) {
 			it := item{w, dropped.Version}
-			c.failovers.salvaged[it], c.failovers.maybeKept[it] = true, maybeKept
+			c.failovers.salvaged[it] = true
+			if !page.Uncertain || !c.hasNoCutOff(w.List, cell, dropped.Epoch) {
+				c.failovers.calledLost[it] = true
+			}
 		}
 	}
 }
 
-// hasNoCutOff reports whether a write's epoch was ended by a failover that could not audit the standby, and was told to go ahead.
-func (c *Chronicle) hasNoCutOff(cell string, w fleet.DroppedWrite) bool {
+// hasNoCutOff reports whether a list's epoch was ended by a failover that could not audit the standby, and was told to go ahead.
+func (c *Chronicle) hasNoCutOff(l *List, cell string, epoch fleet.Epoch) bool {
 	for _, s := range c.records {
-		unaudited := func(r fleet.RetiredCopy) bool { return r.Cell == cell && r.Epoch == w.Epoch && r.Uncertain }
-		if s.Table == w.Table && slices.ContainsFunc(s.RetiredCopies, unaudited) {
+		unaudited := func(r fleet.RetiredCopy) bool { return r.Cell == cell && r.Epoch == epoch && r.Uncertain }
+		if l.In(s) && slices.ContainsFunc(s.RetiredCopies, unaudited) {
 			return c.failovers.unbounded[cell]
 		}
 	}
@@ -116,7 +118,7 @@ func (c *Chronicle) checkLosses() (loss Loss, err error) {
 		for _, a := range l.answers {
 			for i, it := range a.items {
 				if l.kept(a.skipped+i, it) {
-					if c.failovers.salvaged[it] && !c.failovers.maybeKept[it] {
+					if c.failovers.calledLost[it] {
 						return loss, fmt.Errorf("%v was listed as dropped, and is there", it)
 					}
 					continue
