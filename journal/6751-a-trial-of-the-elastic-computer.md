@@ -47,6 +47,6 @@ So the 4,900 of 6600 was its host. Nothing was made faster, and the worst run is
 
 - Work that fills the memory bus doubles checkout's p99. `resctrl` could limit it, on machines that have that.
 - `drill elastic` is played only by hand, or with `CELLSTONE_SOAK=1`. Its first version waited for a probe to report its notice, which one with only idle CPU could not do on a full machine.
-  A later run took a write that a failover had dropped for an unfenced one, because a probe dated its first write at zero. The observer now dates it from the probe's start. No run has followed that change.
+  A later run took a write that a failover had dropped for an unfenced one, because a probe dated its first write at zero. The observer now dates it from the probe's start. The one run since has passed.
 - No task has run under cgroups v2 with these limits. Growth to ten times is shown with idle probes and a low target, and not with requests.
 - grants-2, review-1780 and review-2320 stay open. This work changed none of their causes.
