@@ -35,6 +35,11 @@ That record is the one that `table alter` makes anyway. The assumption is as nar
 [6201](6201-a-salvage-lists-jobs.md) listed a job whose row had news just before a failover, once the new home had swept it. A crowded shard sweeps after 10 minutes, and the manual says to submit such a job again.
 A whole failover keeps every accepted request, so its old home now lists no job whose last request is dated before the cut-off. That uses a wall clock, but a wrong one can hide only a request that was never accepted.
 
+## A stray with the only copy of an earlier epoch
+
+Seed 6718087 of `TestHastyOperatorSeeds` lost a job. Restores had left it only in an old home that was set aside, whose salvage listed just the writes of its own epoch. The job was from the epoch before, and the span had since been adopted from older data.
+Such a copy was doubted only if it had revealed a restore, which a copy of jobs never does. Any home that is set aside is now doubted once the span goes on from older data, in either order.
+
 ## What remains
 
 - After a failover that was not whole, or a restore, a swept job can still be listed.

@@ -163,14 +163,14 @@ func (d *draft) resume(s fleet.Span, what string) {
 	d.put(s, what)
 }
 
-// withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far. A copy that was
-// set aside after a restore is doubted too, because its later disks may be put back. And no figure that the home has given frees a copy.
+// withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far. A home that was
+// set aside is doubted too, because it may have the only copy of earlier epochs' writes. And no figure that the home has given frees a copy.
 // See journal/5401-a-cut-off-outlived-the-disks-that-it-described.md.
 func withDoubtedCuts(s fleet.Span) fleet.Span {
 	s.WentBackIn = s.Epoch
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)
 	for i, r := range s.RetiredCopies {
-		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown || r.Stray && r.Uncertain || r.Overtook
+		s.RetiredCopies[i].Doubted = r.Failover != 0 && r.CutKnown || r.Stray && (r.Uncertain || !r.Ahead) || r.Overtook
 		s.RetiredCopies[i].Certain = r.Unchecked != 0 && !r.Provisional
 	}
 	return s
