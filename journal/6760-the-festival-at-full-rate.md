@@ -100,9 +100,13 @@ If the busiest loops wait for the kernel's run queue, then three nodes on a mach
 | 600,000 | 40 s | 57 | 18, 172 | 4.5, 39 | 6 ms | 0.15% | 0.4 s, 21 s | 0.5 s |
 | 450,000, with faults | 180 s | 47 | 15, 340 | 3.0, 51 | 180 ms | 0.5% | 0.3 s, 6.5 s | 0.8 s |
 | 1,200,000 | 45 s | 86 | 41, 5,276 | 11, 127 | 5.1 s | 11% | 14 s, 45 s | 3.3 s |
+| **300,000, with faults,** at `919fc722`, from 8 processes | 180 s | 41 | 18, 1,163 | 4.1, 47 | 1.3 s | **0** | 0.3 s, 2.9 s | 1.7 s |
 | The target | 180 s | 64 | p99 25 above the round trip's | | | 0 | p99 1 s | |
 
 Every answer was right. At 1,200,000 the fleet completed 1,209,000 writes/s, but a fifth of those were releases that refusals had caused, and it placed only two thirds of the orders.
+
+**So 300,000 writes/s is the highest rate that was served whole for three minutes, through a power loss and a limping machine.** That run had a cluster of its own. It missed the targets for latency and lag.
+Its p99 is mostly the load's lateness. The first copy, which was on time, had a p99 of 103 ms.
 
 At 450,000 nothing failed for 70 s. The machine that lost its power at 60 s happened to lead the most wanted item. Its copyset's two other nodes then had all its ranges and a receiver, and refused calls until 20 s after it was back.
 The limping machine caused no error in its first 35 s. This cluster divided spans 18 times and took them back 5 times, for reasons that we did not log.
