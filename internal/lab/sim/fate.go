@@ -276,10 +276,24 @@ func (f *fate) stepClocks(s *site) {
 	f.note(clocksStepped, nil)
 	s = pick(f.dice, s, s, s, f.directory)
 	skew := pick[time.Duration](f.dice, -1, 1) * f.around(50*ms, time.Minute)
-	for _, m := range pick(f.dice, s.machines, []*machine{s.anyMachine()}) {
+	stepped := pick(f.dice, s.machines, []*machine{s.anyMachine()})
+	for _, m := range stepped {
 		m.stepClock(skew)
-		s.unwitnessed = skew < 0 && skew%2 == 0 // So half of a cell's steps back move its time.
 		f.eventually(func() { m.stepClock(0); s.unwitnessed = false })
+	}
+
+	// The other cells would refute every step, so something makes a cell's time follow half of them.
+	switch {
+	case len(stepped) == 1 || skew%2 != 0:
+	case skew < 0:
+		s.unwitnessed = true
+	default:
+		f.after(time.Second, func() {
+			if up := s.those((*machine).up); len(up) > 0 {
+				p := up[0].process
+				p.post(func() { p.host.AcceptTime() })
+			}
+		})
 	}
 }
 
