@@ -243,21 +243,50 @@ func TestAResumedRestoreCountsTheKeysThatClientsWroteMeanwhile(t *testing.T) {
 	for _, key := range keys {
 		sh.ok("delete", key)
 	}
-	ctx, interrupt := context.WithCancel(t.Context())
-	defer interrupt()
-	doomed := sh.tapped(func(s *eval.Step) {
-		if s.Verb == eval.Find {
-			interrupt()
-		}
-	})
-	first, err := backup.Plan(ctx, doomed, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
-	if sh.must(err); first.Run(ctx) == nil {
-		t.Fatal("the first run was not interrupted")
-	}
+	sh.interruptRestore(dir, eval.Find)
 	sh.ok("put", "a", "new", "--request-id=meanwhile")
 	sh.ok("backup", "restore", dir).has(`{"resumed": true, "keys": 3, "kept": 1}`)
 	sh.ok("put", "a", "new", "--request-id=meanwhile").says("its first answer")
 	sh.ok("get", "a").has(`{"value": "new"}`)
+}
+
+func TestAResumedRestoreDisownsTheIDsThatItsFirstRunDidNotReach(t *testing.T) {
+	t.Parallel()
+	for _, cells := range []string{"--cells=1", "--cells=2"} {
+		t.Run(cells, func(t *testing.T) {
+			sh, dir := smallFleet(t, cells), t.TempDir()
+			sh.insist("put", "a", "old")
+			sh.ok("backup", "create", dir)
+			for _, id := range []string{"first", "second"} { // The second restore must not take the first one's progress for its own.
+				sh.ok("put", "a", "new", "--request-id="+id)
+				sh.ok("delete", "a")
+				sh.ok("delete", "b")
+				sh.interruptRestore(dir, eval.Disown)
+				sh.ok("put", "b", "meanwhile")
+				sh.interruptRestore(dir, eval.Find)
+				sh.ok("put", "b", "later", "--request-id=after-"+id)
+				sh.ok("backup", "restore", dir).has(`{"resumed": true}`)
+				sh.run("put", "a", "new", "--request-id="+id).fails(4, "request_id_too_old")
+				sh.ok("put", "b", "later", "--request-id=after-"+id).says("its first answer")
+			}
+		})
+	}
+}
+
+// interruptRestore runs a restore until it is about to take a step.
+func (sh shell) interruptRestore(dir string, at eval.Verb) {
+	sh.t.Helper()
+	ctx, interrupt := context.WithCancel(sh.t.Context())
+	defer interrupt()
+	doomed := sh.tapped(func(s *eval.Step) {
+		if s.Verb == at {
+			interrupt()
+		}
+	})
+	run, err := backup.Plan(ctx, doomed, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+	if sh.must(err); run.Run(ctx) == nil {
+		sh.t.Fatal("the run was not interrupted")
+	}
 }
 
 func TestABrokenCutIsCaught(t *testing.T) {

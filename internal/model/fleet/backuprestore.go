@@ -10,10 +10,13 @@ type Restores struct {
 	// Backup is the ID of the one whose restore has begun since, if any, and Era is when it began.
 	Backup string `json:"backup,omitempty"`
 	Era    Era    `json:"era,omitempty"`
+
+	Loading bool `json:"loading,omitempty"` // It has disowned the tables' earlier request IDs.
 }
 
 func mergeRestores(a, b Restores) Restores {
-	if cmp.Or(cmp.Compare(a.Ended, b.Ended), cmp.Compare(a.Era, b.Era), cmp.Compare(a.Backup, b.Backup)) < 0 {
+	order := cmp.Or(cmp.Compare(a.Ended, b.Ended), cmp.Compare(a.Era, b.Era), cmp.Compare(a.Backup, b.Backup))
+	if order < 0 || order == 0 && b.Loading {
 		return b
 	}
 	return a

@@ -9,16 +9,25 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
+// disownIDsOnce spares the IDs that clients have used since an earlier run disowned the rest.
+func (r *Restore) disownIDsOnce(ctx context.Context) error {
+	held, err := call(ctx, r.fleet, MethodClaim, nil)
+	switch {
+	case err != nil || held.Loading:
+		return err
+	case held.LastRestored > r.claim.LastRestored:
+		return ErrEnded
+	}
+	if err := r.disownIDs(ctx); err != nil {
+		return err
+	}
+	_, err = call(ctx, r.fleet, MethodBeginLoading, r.claim)
+	return err
+}
+
 // disownIDs has the tables that were emptied stop answering a retry as if they still held its write. It returns once their
 // standbys have stopped too, and must come before the first row is loaded.
 func (r *Restore) disownIDs(ctx context.Context) error {
-	if r.Resumes {
-		if err := r.checkEmpty(ctx); hasCode(err, CodeNotEmpty) {
-			return nil // An earlier run got further than this.
-		} else if err != nil {
-			return err
-		}
-	}
 	existing := map[string][]string{} // By the table that stores them.
 	for _, spec := range r.destinations.tables {
 		if indexOf(r.Creates, spec.Name) < 0 {

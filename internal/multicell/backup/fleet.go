@@ -32,6 +32,7 @@ var (
 	MethodStep           = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
 	MethodBeginRestore   = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
 	MethodClaim          = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
+	MethodBeginLoading   = adminapi.Declare[Claim, adminapi.None]("restore-load", adminapi.NeedAdmin).Internal()
 	MethodEndRestore     = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 	MethodAbandonRestore = adminapi.Declare[Named, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
 
@@ -105,6 +106,9 @@ type Named struct {
 type Claim struct {
 	Backup       string     `json:"name"`
 	LastRestored kv.Version `json:"last_restored,omitempty"` // From that Layout.
+
+	// Loading is set in the claim that is in force once some run has disowned the tables' earlier request IDs.
+	Loading bool `json:"loading,omitempty"`
 }
 
 // The codes of this package's errors, which are all *adminapi.Error.

@@ -62,7 +62,7 @@ func (r *Restore) loadAll(ctx context.Context) error {
 	if r.destinations, err = r.destinationsIn(layout); err != nil {
 		return err
 	}
-	if err := r.disownIDs(ctx); err != nil {
+	if err := r.disownIDsOnce(ctx); err != nil {
 		return err
 	}
 	var files []*loading

@@ -9,6 +9,7 @@ import (
 // These methods keep the record of the backup that is being restored. Each answers with the fleet.Restores then in force.
 const (
 	MethodRestores     = "restores"      // It takes nothing.
+	MethodBeginLoading = "begin-loading" // It takes a fleet.Restores, and does nothing unless that one is under way.
 	MethodBeginRestore = "begin-restore" // It takes a fleet.Restores, and does nothing unless so many have ended and none is under way.
 	MethodEndRestore   = "end-restore"   // It takes a backup's ID, and does nothing unless that one is under way.
 )
@@ -34,6 +35,15 @@ func (d *draft) beginRestore(req fleet.Restores) (fleet.Restores, error) {
 	}
 	d.Map.Restores = fleet.Restores{Ended: held.Ended, Backup: req.Backup, Era: d.Map.Era}
 	d.tell("the restore of backup "+req.Backup+" has begun", fleet.Span{})
+	return d.Map.Restores, nil
+}
+
+func (d *draft) beginLoading(req fleet.Restores) (fleet.Restores, error) {
+	held, err := d.restores(struct{}{})
+	if err != nil || held.Backup == "" || held.Backup != req.Backup || held.Ended != req.Ended || held.Loading {
+		return held, err
+	}
+	d.Map.Restores.Loading, d.changed = true, true
 	return d.Map.Restores, nil
 }
 

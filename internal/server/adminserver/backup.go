@@ -32,6 +32,7 @@ func (d *Server) backupRoutes() []adminapi.Route {
 		}),
 		backup.MethodAbandonRestore.Serve(d.endRestore),
 		backup.MethodBeginRestore.Serve(d.beginRestore),
+		backup.MethodBeginLoading.Serve(d.beginLoading),
 		backup.MethodClaim.Serve(func(ctx context.Context, _ adminapi.None) (backup.Claim, error) { return d.readRestores(ctx) }),
 		backup.MethodEndRestore.Serve(d.endRestore),
 	}

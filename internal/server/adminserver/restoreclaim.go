@@ -16,6 +16,7 @@ import (
 // check and change both. Only a cell that stands alone writes them: a fleet has fleet.Restores in its map.
 var (
 	restoringKey = []byte("{restore}backup")
+	loadingKey   = []byte("{restore}loading") // See backup.Claim.Loading.
 	restoredKey  = []byte("{restore}last")
 )
 
@@ -40,11 +41,11 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 			return claimOf(restores), err
 		}
 	}
-	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey})
+	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey}, kv.Op{Kind: kv.Get, Key: loadingKey})
 	if err != nil {
 		return held, err
 	}
-	held.Backup = string(result.Items[0].Value)
+	held.Backup, held.Loading = string(result.Items[0].Value), result.Items[2].Found
 	if last := result.Items[1]; last.Found && d.alone() {
 		held.LastRestored = last.Version
 	}
@@ -52,14 +53,29 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 }
 
 func claimOf(r fleet.Restores) backup.Claim {
-	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended)}
+	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended), Loading: r.Loading}
+}
+
+func restoresOf(c backup.Claim) fleet.Restores {
+	return fleet.Restores{Backup: c.Backup, Ended: uint64(c.LastRestored)}
+}
+
+// noneEndedSince fails if a restore has ended since a claim was planned.
+func noneEndedSince(c backup.Claim) kv.Op {
+	unchanged := kv.Condition{Test: kv.IfAbsent}
+	if c.LastRestored != 0 {
+		unchanged = kv.Condition{Test: kv.IfVersion, Version: c.LastRestored}
+	}
+	return kv.Op{Kind: kv.Check, Key: restoredKey, If: unchanged}
 }
 
 func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none adminapi.None, _ error) {
 	if req.Backup == "" || len(req.Backup) > maxBackupID {
 		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup's ID has 1 to %d bytes", maxBackupID)
 	}
-	switch held, err := d.tryClaim(ctx, req); {
+	held, err := d.tryClaim(ctx, req)
+	held.Loading = req.Loading // An earlier run may have got that far.
+	switch {
 	case err != nil || held == req && !d.alone():
 		return none, err
 	case held == req:
@@ -76,21 +92,27 @@ func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none admin
 // tryClaim returns the claim that is in force afterwards.
 func (d *Server) tryClaim(ctx context.Context, req backup.Claim) (backup.Claim, error) {
 	if !d.alone() {
-		wanted := fleet.Restores{Backup: req.Backup, Ended: uint64(req.LastRestored)}
-		held, err := direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodBeginRestore, wanted)
+		held, err := direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodBeginRestore, restoresOf(req))
 		return claimOf(held), err
 	}
-	unchanged := kv.Condition{Test: kv.IfAbsent}
-	if req.LastRestored != 0 {
-		unchanged = kv.Condition{Test: kv.IfVersion, Version: req.LastRestored}
-	}
-	result, err := d.onRestoreRows(ctx,
-		kv.Op{Kind: kv.Check, Key: restoredKey, If: unchanged},
+	result, err := d.onRestoreRows(ctx, noneEndedSince(req),
 		kv.Op{Kind: kv.Put, Key: restoringKey, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
 	if err != nil || result.Code == kv.OK {
 		return req, err
 	}
 	return d.readRestores(ctx)
+}
+
+// beginLoading changes nothing unless the claim is still in force.
+func (d *Server) beginLoading(ctx context.Context, req backup.Claim) (none adminapi.None, err error) {
+	if !d.alone() {
+		_, err = direct[fleet.Restores](ctx, d, actor.Timeout, directory.MethodBeginLoading, restoresOf(req))
+		return none, err
+	}
+	_, err = d.onRestoreRows(ctx, noneEndedSince(req),
+		kv.Op{Kind: kv.Check, Key: restoringKey, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}},
+		kv.Op{Kind: kv.Put, Key: loadingKey})
+	return none, err
 }
 
 // endRestore changes nothing if the claim has ended already, so it can be repeated.
@@ -101,6 +123,7 @@ func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminap
 	}
 	_, err = d.onRestoreRows(ctx,
 		kv.Op{Kind: kv.Delete, Key: restoringKey, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}},
+		kv.Op{Kind: kv.Delete, Key: loadingKey},
 		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})
 	return none, err
 }
