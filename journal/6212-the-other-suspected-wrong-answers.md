@@ -59,5 +59,4 @@ These six were read, and not run.
 
 ## What remains
 
-- Own ids that a shared table stored under `8defe093` name no table, so a backup in the 13 hours after the upgrade leaves them out.
 - A crash while `export` copies its draft over a file that it cannot rename into place can spoil that file. The command has then not exited 0.

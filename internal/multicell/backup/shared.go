@@ -17,12 +17,10 @@ import (
 type destinations struct {
 	tables map[string]adminapi.TableSpec
 	salted map[uint64]sharedtable.Owner // The backup's shared tables, by sharedtable.Salt.
-
-	groups map[string][]string // For each of a whole backup's groups, the fleet's groups that take its tables.
 }
 
 func (r *Restore) destinationsIn(l Layout) (destinations, error) {
-	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]sharedtable.Owner{}, groups: map[string][]string{}}
+	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]sharedtable.Owner{}}
 	for _, spec := range r.Manifest.Tables {
 		i := indexOf(l.Tables, r.options.nameOf(spec.Name))
 		if i < 0 {
@@ -31,9 +29,6 @@ func (r *Restore) destinationsIn(l Layout) (destinations, error) {
 		to.tables[spec.Name] = l.Tables[i]
 		if spec.Group != "" {
 			to.salted[sharedtable.Salt(spec.Name)] = ownerOf(spec)
-			if group := l.Tables[i].Group; group != "" && r.options.Table == "" && !slices.Contains(to.groups[spec.Group], group) {
-				to.groups[spec.Group] = append(to.groups[spec.Group], group)
-			}
 		}
 	}
 	return to, nil
@@ -57,13 +52,6 @@ func (to destinations) partsIn(l Layout) []Part {
 func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]eval.Keyed {
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
-		if row.IsOwnID() && sharedtable.IsGroup(storedTable) && row.OwnIDSalt() == 0 {
-			// Folder format 8 did not say which table it is for. That may have been dropped, so a repeat is answered unknown.
-			for _, group := range to.groups[storedTable] {
-				sorted[group] = append(sorted[group], row.WithOwnIDLapsed())
-			}
-			continue
-		}
 		if row.IsOwnID() {
 			name, from := storedTable, to.salted[row.OwnIDSalt()]
 			if sharedtable.IsGroup(storedTable) {

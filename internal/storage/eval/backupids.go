@@ -47,7 +47,7 @@ func (e *Evaluator) markedForBackups(encoded []byte, sharedTable string) []byte 
 	return append(h.append(make([]byte, 0, len(encoded)+16)), answer.Rest()...)
 }
 
-// OwnIDSalt returns the sharedtable.Salt of the table whose ID a row stands for. Folder format 8 did not record it.
+// OwnIDSalt returns the sharedtable.Salt of the table whose ID a row stands for.
 func (k Keyed) OwnIDSalt() uint64 {
 	retry, _ := parseOwnID(k.Value) // ParseBackedUp has checked it.
 	h, _ := splitRecord(retry.Record)
@@ -63,19 +63,9 @@ func (k Keyed) WithOwnIDMoved(from, to sharedtable.Owner) Keyed {
 	retry, _ := parseOwnID(k.Value)
 	h, answer := splitRecord(retry.Record)
 	retry.ID.Session = to.Stored(from.Given(retry.ID.Session))
-	h.salt = sharedtable.Salt(to.Name)
-	retry.Record = append(h.append(nil), answer.Rest()...)
-	if k.Value = AppendRetry(nil, &retry); from.Name != to.Name {
-		return k.WithOwnIDLapsed()
+	if from.Name != to.Name {
+		h.salt, h.lapses = sharedtable.Salt(to.Name), 1
 	}
-	return k
-}
-
-// WithOwnIDLapsed returns the row of an ID as one whose repeat is answered unknown.
-func (k Keyed) WithOwnIDLapsed() Keyed {
-	retry, _ := parseOwnID(k.Value)
-	h, answer := splitRecord(retry.Record)
-	h.lapses = 1
 	retry.Record = append(h.append(nil), answer.Rest()...)
 	k.Value = AppendRetry(nil, &retry)
 	return k
