@@ -56,4 +56,3 @@ A second reading of 6210's changes to tests found each as strict as before. But 
 
 - A caller whose clock is ahead, by less than the 30 s at which it is corrected, makes a hold end that much late.
 - A cut-off that is converted is as early as its lag is overstated.
-- Since 6210, the random faults no longer move a whole cell's time ahead, because the other cells refute each step. An operator should accept half of them.

@@ -19,15 +19,9 @@ The backup's record of the same id must then win again, through any number of re
 A later expiry was the first idea for that order. But a standby takes expiries as time left, so a record that was copied slowly would outlast the one that disowned it.
 Backups and backfills leave out a record that has been replaced, since they put every slot's records into one.
 
-A resumed restore disowns only while the tables are still empty. So it spares the ids that clients have used meanwhile.
-
-## Own ids that name no table
-
-[6212](6212-the-other-suspected-wrong-answers.md) left out of a restore the own ids that shared tables had stored under `8defe093`, so a retry was applied twice. A whole restore now gives them to each group that takes one of their group's tables, as lapsed, and a retry is answered unknown.
-Their first answer would be wrong if the table had been dropped since. A restore of one table, or into a table that is not shared, still leaves them out. That concerns only backups from the 13 hours after the upgrade.
+[6703](6703-an-independent-test-of-clocks-and-restores.md) says how a resumed restore knows whether to disown.
 
 ## What remains
 
-- If a restore is interrupted while it disowns, and clients write before it is resumed, the rest is not disowned. The manual says to start clients afterwards.
 - A restore into a shared table that exists disowns its neighbors' dated ids too. A retry that is under way just then is answered unknown.
 - `kept` counts keys with another value. A key that a client deleted meanwhile is loaded again.

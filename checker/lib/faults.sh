@@ -90,5 +90,5 @@ adopt_twin() {
 start_ahead() {
 	cells_may_stop
 	cs dev kill --machine "$1"
-	mark a cell starts ahead; must dev clock "$1" "$2"; cs dev restart "$1"
+	mark a cell starts ahead; must dev clock -- "$1" "$2"; cs dev restart "$1"
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -250,6 +251,54 @@ func TestStoryAHoldLastsThoughEveryClockNearItIsBehind(t *testing.T) {
 		sh.mustBe(inventory.Held, held)
 		sh.wait(15 * time.Second)
 		sh.mustBe(inventory.Expired, held)
+	})
+}
+
+// startFleetWithOneBehind leaves no cell that has watched the time, so the one that is behind may be the only one that is right.
+func (g *globe) startFleetWithOneBehind(wrong *site, behind time.Duration) {
+	for _, s := range g.sites() {
+		s.each((*machine).cutPower)
+	}
+	g.wait(2 * behind)
+	wrong.each(func(m *machine) { m.stepClock(-behind) })
+	for _, s := range g.sites() {
+		s.each((*machine).start)
+	}
+	g.wait(30 * time.Second)
+}
+
+func TestStoryAHoldLastsThoughItsCellCannotYetSettleTheTime(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "clocks-6703", Symptom: `is expired, not held`}) {
+		return
+	}
+	const behind = 2 * time.Minute
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		sh.startFleetWithOneBehind(sh.cell, behind)
+		held := sh.newID()
+		held.Born = held.Born.Add(-behind)
+		sh.gives("")(sh.inv.Hold(lateDriver{sh.driver(), behind}, held, mugs(5), time.Minute))
+		sh.cell.misleadOperator(0, 20*time.Second) // The clocks are put right, and an operator says so.
+		sh.mustBe(inventory.Held, held)
+	})
+}
+
+// Once the first cell is put right, all take its time and doubt it. A cell whose clocks then go back has nothing left to doubt it by.
+func TestStoryACellKeepsItsFleetsDoubtThoughItsClocksGoBack(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "clocks-6703", Symptom: `the key has expired early`}) {
+		return
+	}
+	const behind = 45 * time.Second
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.startFleetWithOneBehind(standby, behind)
+		standby.each(func(m *machine) { m.stepClock(0) })
+		l.wait(10 * time.Second)
+		home.each(func(m *machine) { m.stepClock(-behind) })
+		l.wait(10 * time.Second)
+		put := kv.Op{Kind: kv.Put, Key: []byte(watchedOrder + "hold"), Value: []byte("1"), TTL: 40 * time.Second}
+		stored := l.answersWithin(5*time.Second, l.watched().Home, put)
+		home.misleadOperator(0, 10*time.Second)
+		l.must(l.readEventually("hold") == stored, "the key has expired early")
 	})
 }
 
