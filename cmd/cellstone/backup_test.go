@@ -273,16 +273,27 @@ func TestAResumedRestoreDisownsTheIDsThatItsFirstRunDidNotReach(t *testing.T) {
 	}
 }
 
+// An interruptedFleet ends a run in place of taking some step.
+type interruptedFleet struct {
+	backup.Fleet
+	at        eval.Verb
+	interrupt func()
+}
+
+func (f interruptedFleet) Call(ctx context.Context, method string, request, reply any) error {
+	if req, ok := request.(backup.StepRequest); ok && req.Step.Verb == f.at {
+		f.interrupt()
+		return context.Canceled
+	}
+	return f.Fleet.Call(ctx, method, request, reply)
+}
+
 // interruptRestore runs a restore until it is about to take a step.
 func (sh shell) interruptRestore(dir string, at eval.Verb) {
 	sh.t.Helper()
 	ctx, interrupt := context.WithCancel(sh.t.Context())
 	defer interrupt()
-	doomed := sh.tapped(func(s *eval.Step) {
-		if s.Verb == at {
-			interrupt()
-		}
-	})
+	doomed := interruptedFleet{sh.tapped(func(*eval.Step) {}), at, interrupt}
 	run, err := backup.Plan(ctx, doomed, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
 	if sh.must(err); run.Run(ctx) == nil {
 		sh.t.Fatal("the run was not interrupted")
