@@ -52,3 +52,4 @@ If they go back further, it follows them, since no other cell is steady: the run
 
 `setTimeBack` hides only that witnesses are steady, so the cell's time goes back as it did, and those stories are as strict. It does not assert that the time moved.
 `misleadOperator` does, so the story of versions is stricter. The case "behind a running cell" now demands the right time, and "behind one, beside a silent one" keeps the old doubt.
+An operator now accepts half of the random steps ahead. All 30 sweeps pass with that on their default seeds. The longer sweeps, and those that plant bugs, were not run.
