@@ -42,6 +42,7 @@ Such a copy was doubted only if it had revealed a restore, which a copy of jobs 
 
 ## What remains
 
+- The random search of recoveries ran 1,619 new seeds on five versions, and not 2,000 on one. Two failed: that one, and 6717139 ([6712](6712-a-shard-is-made-plain-without-its-standby.md)). The last 260 ran with both fixes.
 - After a failover that was not whole, or a restore, a swept job can still be listed.
 - A lost stop is not listed once the kept copy has swept the job. A missing row cannot show whether the job was stopped, had finished, or never reached that copy. Both copies must have been restored.
 - A replaced standby of jobs is freed on its successor's backfill. By then the home and the successor each have every accepted job, so a loss takes a restore of both.
