@@ -57,4 +57,4 @@ One run of every scene, on three cells and six cores of a machine with a load of
   A fallback and `laterCopy` would no longer have all that was accepted, and a salvage of a log would have to list jobs. Every fleet's failover would also need a keeper, with or without an inventory.
 - A salvage of an old home still goes by the recorded cut while its successor is silent, or has restarted and has yet to report. That successor may be on old disks.
 - The drill has not run on nine cells, or on a quiet machine.
-- The stories of keepers have not run on 100 seeds.
+- The stories of keepers have run on 10 seeds each, and the one with 256 ranges on one. None has run on 100.
