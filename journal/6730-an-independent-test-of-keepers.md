@@ -51,6 +51,6 @@ chaos, move-backlog and restore-adopt-hasty passed at 46fc7872. cell-chaos was u
 carts-failover, durable-failover, restore-standby and races passed. carts-power was unsure on `timeout`, and was not played again.
 
 ## What remains
-- Fix the shun. Until then keeper-prompt can break if its full disks are followed by another fault.
+- The shun now ends once the standby is silent, which leaves a stall of some seconds. So keeper-prompt can break if its full disks are followed by another fault.
 - Play every scene again with the gate open. Some 60 have not run since [6400](6400-the-outside-checker-joins-the-project.md).
 - No scene has nine cells, a keeper that never returns, a large log, or an inventory that is adopted. One run by hand showed that a shard's home on old disks stays closed.

@@ -17,7 +17,7 @@ func (d *draft) keepers() keeperRules { return keeperRules{d} }
 
 // keeperNote is what the directory remembers of a span's keepers.
 type keeperNote struct {
-	// Shunned is a cell that was up, and whose log did not work. It is not chosen again before Until.
+	// Shunned is a cell that was up, and whose log did not work. See keeperRules.shuns.
 	Shunned string       `json:"shunned,omitempty"`
 	Until   kv.Timestamp `json:"until,omitempty"`
 
@@ -133,15 +133,21 @@ func (k keeperRules) suitable(s fleet.Span) []string {
 
 // candidates returns those that could begin a log now, and of those the furthest from the standby.
 func (k keeperRules) candidates(s fleet.Span, except string) []string {
-	n := k.Notes[s.ID].Keepers
 	names := slices.DeleteFunc(k.onlyLive(k.suitable(s)), func(name string) bool {
-		return name == except || k.failingOver(name) || name == n.Shunned && k.wall < n.Until
+		return name == except || k.failingOver(name) || k.shuns(s, name)
 	})
 	best := sameCell
 	for _, name := range names {
 		best = max(best, k.distance(s, name))
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return k.distance(s, name) < best })
+}
+
+// shuns reports whether a cell's last log did not work, and the span can do without another for now. If no standby
+// answers, writes that wait have nothing else, so the cell gets another try.
+func (k keeperRules) shuns(s fleet.Span, cellName string) bool {
+	n := k.Notes[s.ID].Keepers
+	return cellName == n.Shunned && k.wall < n.Until && s.Standby != nil && k.live(s.Standby.Cell)
 }
 
 // choose returns the candidate that keeps the least for its size, or "".

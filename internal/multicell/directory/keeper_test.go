@@ -189,6 +189,17 @@ func TestAKeeperThatDoesNotWorkIsDismissedForAWhile(t *testing.T) {
 	k.expectKeepers(k.keeper.name, "")
 }
 
+func TestAShunnedCellKeepsALogOnceTheStandbyIsSilent(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	k.keeper.logsFull = true
+	if !k.until(time.Minute, func() bool { return len(k.record().Logs()) == 0 }) {
+		t.Fatalf("got %+v", k.record())
+	}
+	k.keeper.logsFull, k.standby.down = false, true
+	k.run(liveFor + 2*time.Second)
+	k.expectKeepers(k.keeper.name, "")
+}
+
 func TestAKeeperThatRestartsHasTimeToVerifyItsLog(t *testing.T) {
 	k := newKeptSpan(t, 3)
 	log := *k.record().Keeper
