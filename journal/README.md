@@ -882,11 +882,44 @@ From 6000 and 6200 come the last known losses, from 6100 the return of the work 
 | [6220](6220-what-the-merge-broke.md) | What the merge broke |
 | [6230](6230-contracts-with-outside-systems.md) | Contracts with outside systems |
 | [6300](6300-the-keepers-log.md) | The keeper's log |
+| [6301](6301-a-second-reading-of-keepers.md) | A second reading of keepers |
 | [6310](6310-keepers-in-the-directory.md) | Keepers in the directory |
 | [6311](6311-a-model-of-keepers.md) | A model of keepers, and their random search |
 | [6320](6320-durable-inventories.md) | Durable inventories, and a customer's keys |
 | [6321](6321-carts-at-the-peak.md) | Carts at the peak: expiry, replay and priority |
 | [6330](6330-a-table-for-each-cell.md) | A table for each cell |
 | [6331](6331-round-a-cut-between-cells.md) | Round a cut between two cells |
+| [6340](6340-a-crash-on-the-same-boot.md) | A crash on the same boot still cannot rejoin as a planned stop does |
+| [6341](6341-a-standing-word.md) | A standing word that no disk is put back |
 | [6400](6400-the-outside-checker-joins-the-project.md) | The outside checker joins the project, and checks the merge |
 | [6401](6401-independent-tests-of-durable-carts-and-clocks.md) | Independent tests of durable carts, clocks, cuts and restores |
+| [6500](6500-own-ids-in-sorted-runs.md) | Callers' own ids go in sorted runs, and large values stay in Pebble |
+| [6510](6510-a-benchmark-that-names-its-limit.md) | A benchmark that names its limit |
+| [6511](6511-pacing-by-need.md) | Pacing by need |
+| [6512](6512-the-stall-at-a-split.md) | The stall at a split |
+| [6513](6513-a-sweep-that-keeps-up.md) | A sweep that keeps up |
+| [6520](6520-the-next-segment-is-staged.md) | The next segment is staged while the last is applied |
+| [6521](6521-a-distant-consumer-reads-ahead.md) | A distant consumer reads ahead |
+| [6522](6522-a-failed-worker-is-replaced-alone.md) | A failed worker is replaced alone |
+| [6600](6600-preemption.md) | Preemption |
+| [6601](6601-teams.md) | Teams, and a quota over many cells |
+| [6602](6602-safe-releases.md) | Surges, canaries and rollbacks |
+| [6603](6603-scaling-by-load.md) | Scaling by load, and loans of cores |
+| [6604](6604-schedules.md) | Schedules, time limits and dependencies |
+| [6700](6700-a-cell-that-is-behind-takes-the-fleets-time.md) | A cell that is behind takes the fleet's time |
+| [6701](6701-a-restore-into-an-emptied-table.md) | A restore into an emptied table |
+| [6702](6702-a-cart-belongs-to-its-customer.md) | A cart belongs to its customer, and an add of 0 is no bug |
+| [6703](6703-an-independent-test-of-clocks-and-restores.md) | An independent test of clocks that are behind, restores and customers' carts |
+| [6710](6710-a-next-standby-after-a-failover.md) | A next standby after a failover |
+| [6711](6711-two-corners-of-a-restore.md) | Two corners of a restore |
+| [6712](6712-a-shard-is-made-plain-without-its-standby.md) | A shard is made plain without its standby |
+| [6720](6720-keepers-by-default.md) | Keepers by default |
+| [6730](6730-an-independent-test-of-keepers.md) | An independent test of keepers |
+| [6740](6740-deletes-that-freed-nothing.md) | Deletes that freed nothing for 90 s |
+| [6741](6741-questions-that-starved-the-metadata-range.md) | Questions that starved the metadata range |
+| [6742](6742-an-independent-test-of-the-store-and-its-streams.md) | An independent test of own ids, streams, splits, sweeps and the standing word |
+| [6750](6750-a-quota-holds-across-a-cut.md) | A quota holds across a cut, and a remote lease preempts |
+| [6751](6751-a-trial-of-the-elastic-computer.md) | A trial of the elastic computer |
+| [6760](6760-the-festival-at-full-rate.md) | The festival at full rate |
+| [6770](6770-the-standing-order-at-the-peak.md) | The standing order at the peak |
+| [6771](6771-a-replay-and-a-disk-that-stayed-full.md) | A slow replay, a disk that stayed full, and a slow controller |
