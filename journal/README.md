@@ -923,3 +923,4 @@ From 6000 and 6200 come the last known losses, from 6100 the return of the work 
 | [6760](6760-the-festival-at-full-rate.md) | The festival at full rate |
 | [6770](6770-the-standing-order-at-the-peak.md) | The standing order at the peak |
 | [6771](6771-a-replay-and-a-disk-that-stayed-full.md) | A slow replay, a disk that stayed full, and a slow controller |
+| [6900](6900-work-that-is-kept-in-the-history.md) | Work that is kept in the history |
