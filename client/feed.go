@@ -83,7 +83,7 @@ func (o FeedOptions) cursor() (changefeed.Cursor, error) {
 }
 
 // A Feed delivers every committed change of a table, in order for each key. It is not safe for concurrent use, and needs no
-// closing: the nodes keep nothing for it. docs/feed.md is the guide.
+// closing: the nodes keep nothing for it. docs/applications/feed.md is the guide.
 type Feed struct {
 	table   *Table
 	parts   []*feedPart

@@ -26,7 +26,7 @@ const (
 // names, so checkout goes on while another cell is dead. It is safe for concurrent use.
 //
 // A cart's id makes every call safe to repeat. After [ErrUnknown], repeat the call with the same id, or give up with
-// [Inventory.Cancel]. docs/carts.md is the guide.
+// [Inventory.Cancel]. docs/applications/carts.md is the guide.
 type Inventory struct {
 	name   string
 	client *Client

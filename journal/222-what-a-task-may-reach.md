@@ -32,4 +32,4 @@ The tests of package `runner` really ran on:
 | v1 (Linux 7.3) | Limits held | No right to write; no limits |
 | v2 (Linux 6.1, in an emulator) | Limits held | Limits held, in a delegated group |
 
-The lines for systemd in `docs/tasks.md` follow its manual, and were not run. A test of the parser found that a cgroup outside our namespace (`/../a`) was taken for `/a`.
+The lines for systemd in `docs/jobs/tasks.md` follow its manual, and were not run. A test of the parser found that a cgroup outside our namespace (`/../a`) was taken for `/a`.

@@ -12,7 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 )
 
-// A deployment follows docs/deploy.md, with processes for machines.
+// A deployment follows docs/operations/deploy.md, with processes for machines.
 type deployment struct {
 	shell
 	folder      string

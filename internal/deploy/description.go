@@ -1,5 +1,5 @@
 // Package deploy brings a fleet up from one description. It turns the description into each node's settings, keeps the
-// fleet's secrets in a folder on the operator's workstation, and founds the cells. docs/deploy.md is the guide.
+// fleet's secrets in a folder on the operator's workstation, and founds the cells. docs/operations/deploy.md is the guide.
 package deploy
 
 import (

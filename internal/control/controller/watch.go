@@ -202,7 +202,7 @@ func (ws *watches) observe(now time.Time, w *watch, from cell.NodeID, s *cell.Re
 // advance takes a replica's generation if that is the newest.
 //
 // It never gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
-// one passes through higher generations than the map's, which lack its splits. See journal/1416.
+// one passes through higher generations than the map's, which lack its splits. See journal/bugs/1416.
 func (w *watch) advance(s *cell.ReplicaStatusReport) (changesMap bool) {
 	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last {
 		return false

@@ -142,7 +142,7 @@ func ReplicaLimit(m *cell.Map) int {
 }
 
 // newLayoutBoard returns a board on which a range that the available nodes cannot hold gets absent ones too. It is then
-// like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/5360.
+// like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/bugs/5360.
 func newLayoutBoard(v View, p Policy, replicas int) *board {
 	b := newBoard(v.withoutSickNodesIfPossible(replicas), p)
 	b.absent = b.byDomain(func(n *Node) bool { return n.usable() && !n.available() })

@@ -1,5 +1,5 @@
 // Package reportdiff encodes a node's list of replicas as its differences from an earlier list. Nothing is lost: whoever
-// has the earlier list gets the later one exactly, in the same order. docs/formats/cell.md has the format.
+// has the earlier list gets the later one exactly, in the same order. internal/model/cell/FORMAT.md has the format.
 //
 // An unchanged replica takes no space, and one that has only taken writes about ten bytes. A field of
 // cell.ReplicaStatusReport that this package does not name is carried as JSON whenever it changes.

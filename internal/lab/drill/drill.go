@@ -1,5 +1,5 @@
 // Package drill makes a fleet of real processes fail under load, and checks
-// what its clients saw. docs/drills.md describes each drill.
+// what its clients saw. internal/lab/drill/README.md describes each drill.
 //
 // A drill is a list of scenes. Each scene begins with a whole, steady cell,
 // strikes it, and says what must be true meanwhile. Then every fault is lifted,

@@ -43,7 +43,7 @@ func upgradeEveryNode(s *stage) {
 	s.expectShutOut(pick(s.dice, s.nodesOf(s.anyHome())))
 }
 
-// roll restarts nodes with a program as docs/upgrade.md says, and no call may fail meanwhile.
+// roll restarts nodes with a program as docs/operations/upgrade.md says, and no call may fail meanwhile.
 func (s *stage) roll(program string, nodes []string) {
 	defer s.expectNoErrors()()
 	s.must(s.fleet.SetBinary(program, nodes...))

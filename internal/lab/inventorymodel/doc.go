@@ -1,5 +1,5 @@
 // Package inventorymodel searches every interleaving of the inventory protocol, within small bounds. It has only tests.
-// The protocol is described in docs/formats/inventory.md.
+// The protocol is described in internal/model/inventory/FORMAT.md.
 //
 // The model has one item, its home, two shards, and the archive of finished carts. Each of those is a range with an
 // asynchronous standby. A transaction is one step, because a range applies it whole, and every cart takes one unit.

@@ -73,7 +73,7 @@ func TestStoryAPromotedHomeReopensWhenItsNewerDisksArePutBack(t *testing.T) {
 }
 
 // The cell's own span has lost its standby too, and only the promoted one shows that the disks are old.
-// See journal/5203-status-advised-a-change-of-disks.md.
+// See journal/bugs/5203-status-advised-a-change-of-disks.md.
 func TestStoryACellThatWentBackToBeforeItsPromotionOpensNoSpanUnasked(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home

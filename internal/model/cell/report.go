@@ -206,7 +206,7 @@ type Order struct {
 	DiscardBefore TrustEpoch `json:"discard_before,omitempty"`
 }
 
-// A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/1417.
+// A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/bugs/1417.
 type Shed struct {
 	// Safe are the keys of which another node has a later copy, or that the cell no longer holds.
 	Safe []keyspace.Bounds `json:"safe,omitempty"`

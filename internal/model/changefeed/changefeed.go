@@ -8,7 +8,7 @@
 // and the log to its left then covers less. A log never covers more again. So the history of a position is in some logs
 // to its left, in the order of their positions, and a consumer that reads them in that order gets each key's changes in order.
 //
-// See journal/4040-a-change-feed-in-hidden-rows.md and docs/formats/feed.md.
+// See journal/4040-a-change-feed-in-hidden-rows.md and internal/model/changefeed/FORMAT.md.
 package changefeed
 
 import (

@@ -31,7 +31,7 @@ const (
 	minBatchInterval, maxBatchInterval = 3 * time.Millisecond, 10 * time.Millisecond
 
 	// clockAllowance passes between a copy and its delete. A backup cuts each cell by its own clock, and could otherwise have
-	// the delete without the copy. It is twice the difference of clocks that docs/backup.md allows.
+	// the delete without the copy. It is twice the difference of clocks that docs/operations/backup.md allows.
 	clockAllowance = 200 * time.Millisecond
 )
 

@@ -2,7 +2,7 @@
 //
 // Each cell has a few shards. A shard is one tag that holds shares of stock, and carts. Each item has one home, a hashed tag
 // with the rest of its units. Units move only between a home and a shard, as running totals that anybody may deliver again.
-// So there are no locks and no coordinator, and a caller may die at any step. docs/formats/inventory.md has the rows.
+// So there are no locks and no coordinator, and a caller may die at any step. internal/model/inventory/FORMAT.md has the rows.
 //
 // These hold through any failover:
 //

@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// The names of rows are part of the stored format; see docs/formats/inventory.md.
+// The names of rows are part of the stored format; see internal/model/inventory/FORMAT.md.
 const (
 	rowFree = "free" // At a home, and for each item in a shard.
 

@@ -3,7 +3,7 @@
 // A backup names a moment just ahead, the cut, and gives it to every range. From then
 // on each range keeps aside the rows that later writes replace (see eval.Cut), so they
 // can all be read as of that moment, slowly, and from whichever node leads. Nothing
-// is paused. docs/backup.md says what the cut promises and assumes.
+// is paused. docs/operations/backup.md says what the cut promises and assumes.
 //
 // This package runs in the command line. It reaches ranges through any one node, except that
 // many nodes upload to a bucket.

@@ -86,7 +86,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 // nextRevision returns the revision of a span's next record. One that may be out of date stays in its era, or it would
 // outrank the truth. That includes the fence of a home that has not been heard, because the failover may yet be called
 // off. A later record can replace such a fence only by way of the directory, which then promotes nothing.
-// See journal/2420-an-abandoned-failover-undid-a-move.md.
+// See journal/bugs/2420-an-abandoned-failover-undid-a-move.md.
 func (d *draft) nextRevision(s fleet.Span) fleet.Revision {
 	next := s.Revision + 1
 	fencesUnheardHome := s.Phase == fleet.Fenced && !d.Confirmed[s.Home.Cell]

@@ -29,7 +29,7 @@ type retiredPart struct {
 
 // newHomeMayLackEarlierEpochs reports whether a failover promoted a copy that may lack writes from before the retired copy was
 // the home. Such a copy has a gap, or has gone back to before its backfill.
-// See journal/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
+// See journal/bugs/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
 func (w retiredPart) newHomeMayLackEarlierEpochs() bool {
 	return w.Failover != 0 && w.Epoch > 1 && w.NewHomeHadGap()
 }

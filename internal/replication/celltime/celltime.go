@@ -32,7 +32,7 @@ import (
 )
 
 const (
-	// Tolerance is how far apart two clocks may be and still agree. It is what docs/deploy.md asks of NTP.
+	// Tolerance is how far apart two clocks may be and still agree. It is what docs/operations/deploy.md asks of NTP.
 	Tolerance = 100 * time.Millisecond
 
 	// MaxLeaderOffset is how far a node's wall clock may be from the cell time before the node stops leading. It is

@@ -164,7 +164,7 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 
 func (d *Server) refuseAlone(w http.ResponseWriter, _ *http.Request) {
 	adminapi.Respond(w, nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so it has no spans and no standbys", d.cfg.Name).
-		Advise("A fleet of many cells needs a directory; see docs/cells.md."))
+		Advise("A fleet of many cells needs a directory; see docs/concepts/cells.md."))
 }
 
 // knownMap returns the newest of all that the node and the server have heard.

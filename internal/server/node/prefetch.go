@@ -49,7 +49,7 @@ type rowSource interface {
 // the requests to the loop. All of a node's connections share it.
 //
 // A client's connection does not wait for the disk either. If it did, an excess of requests would wait in its socket,
-// where nothing sees it, and the disk would spend all its time on callers that have given up. See journal/1084.
+// where nothing sees it, and the disk would spend all its time on callers that have given up. See journal/bugs/1084.
 type prefetcher struct {
 	loop       *loop
 	rows       rowSource

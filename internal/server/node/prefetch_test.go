@@ -150,7 +150,7 @@ func getOf(table keyspace.TableID, key string, timeout time.Duration) replica.Re
 	return replica.Request{Command: kv.Command{Table: table, Ops: ops, Timeout: timeout}}
 }
 
-// docs/overload.md says that the excess is refused, and that a request whose deadline has passed is never begun.
+// docs/concepts/overload.md says that the excess is refused, and that a request whose deadline has passed is never begun.
 func TestAConnectionThatIsOfferedMoreThanTheDiskCanReadRefusesTheExcess(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const timeout, frames, each = time.Second, 1000, 20 // A frame every 10 ms, which is twice what the node can take.

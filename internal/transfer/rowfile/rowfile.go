@@ -1,5 +1,5 @@
 // Package rowfile reads and writes files of keys and values, as JSON Lines, CSV or TSV. Any bytes and expiries survive the
-// round trip. A file is read rightly or refused with its line. docs/export.md describes the formats.
+// round trip. A file is read rightly or refused with its line. docs/applications/export.md describes the formats.
 package rowfile
 
 import (

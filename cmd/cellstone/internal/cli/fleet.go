@@ -19,7 +19,7 @@ func (a *app) deployCommand() *cobra.Command {
 	prepare := a.describedCommand("prepare the fleet", a.prepareFleet, &cobra.Command{
 		Use: "prepare FILE", Short: "Write every node's files from a fleet's description",
 		Long: `Make the fleet's authority and first tokens, and write a folder for each node,
-to be copied to its /etc/cellstone. See docs/deploy.md.
+to be copied to its /etc/cellstone. See docs/operations/deploy.md.
 
 Repeat it whenever the description changes. It keeps the authority. Once the
 fleet is up, it asks the fleet for a new join token if one is needed.`,

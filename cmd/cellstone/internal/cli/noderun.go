@@ -28,7 +28,7 @@ as a line of the --config file (data-dir: /var/lib/cellstone).
 Flags beat variables, which beat the file.
 
 Nodes speak TLS. A new one needs a --join-token, or the --authority that
-"cellstone init" makes. See docs/deploy.md.`,
+"cellstone init" makes. See docs/operations/deploy.md.`,
 		Example: "  cellstone node run --name a1 --cell east-1 --region east --domain rack-1 \\\n" +
 			"    --data-dir /var/lib/cellstone --listen 10.0.0.1:7400 --join 10.0.0.2:7400,10.0.0.3:7400 --join-token TOKEN",
 	}

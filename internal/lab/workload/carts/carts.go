@@ -1,5 +1,5 @@
 // Package carts is the load of `bench checkout --carts`: callers in every cell place whole carts in an inventory. Afterward
-// it reads every cart and counts every item, and checks each answer against those. docs/benchmark.md describes it.
+// it reads every cart and counts every item, and checks each answer against those. internal/lab/workload/README.md describes it.
 package carts
 
 import (

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Three nodes hold 4.2 million keys. Checkout runs at 45% of what they can do for a few seconds, and each node in turn is
-killed and started again. docs/performance.md allows no errors for that. The argument is the size of the cache, which is
+killed and started again. docs/reference/performance.md allows no errors for that. The argument is the size of the cache, which is
 small so that the store can be. With 42MiB the Bloom filters are in memory, and with 8MiB most are on the disk.
 
 With five cores or more, each node has one of its own. It needs a quiet machine and 3 GB of memory, and its verdict is noisy.
