@@ -17,7 +17,7 @@ All of it ran on two cores, with local fleets of at most 22 processes.
 | `node trust` after two of five disks are wiped | Real processes | The ranges of three replicas that were on both waited, and status named them. The fleet served again after the trust. The table of five replicas lost none of 3,669 writes. |
 | Extreme numbers, durations and names in the admin API and in jobs | A few hundred requests | No node crashed. A token with a negative ttl is made already expired. |
 | Padding pushes an event's details past 256 bytes | Reading | It can, for a token that may make the request. The actor, action, subject and outcome are still recorded. Nothing was changed. |
-| Nodes know the directory only from `--directory` | Reading | True, and [cells.md](../docs/concepts/cells.md#the-directorys-shape) says to add new addresses. |
+| Nodes know the directory only from `--directory` | Reading | True, and [cells.md](../docs/concepts/cells.md#the-directory) says to add new addresses. |
 
 Not tried: cgroups v2, real systemd, real power cuts, host names that move, stores of many gigabytes, runs of hours, and whatever needs hundreds of nodes or tens of thousands of ranges.
 

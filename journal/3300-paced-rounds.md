@@ -12,7 +12,7 @@ Ten copysets with a round every 8 ms have a floor of 32 µs a write at 20,000 wr
 
 ## The decision
 
-`rounds.Pacer` tells the node and the simulation when to take requests. [The architecture](../docs/concepts/architecture.md#goroutines) has its rules. The hard part is to know whether a wait will bring more requests.
+`rounds.Pacer` tells the node and the simulation when to take requests. [The architecture](../docs/concepts/architecture.md#the-path-of-one-write) has its rules. The hard part is to know whether a wait will bring more requests.
 
 | Option | Verdict |
 | --- | --- |

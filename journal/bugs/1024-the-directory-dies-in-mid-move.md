@@ -60,7 +60,7 @@ The argument is about any protocol for a move, and not only ours. It needs a fle
    This is P20: "A home goes on serving while it can reach the directory or its span's standby, however long the other is gone."
 2. **The two cells are enough.** At every moment of a move, if H and T can reach each other but not D, one of them serves the span in the end. This is the other half of P20, and is what this bug breaks.
 3. **A restore costs no other cell anything.** If one cell is restored from old disks, a write that the other has acknowledged stays readable, unless an operator fails that other cell over.
-   This is [what a cell that goes back is promised](../../docs/concepts/cells.md#when-a-cell-goes-back), with P3 and P7.
+   This is [what a cell that goes back is promised](../../docs/concepts/cells.md#when-a-cell-restarts), with P3 and P7.
 
 **There is a moment that the cells cannot interpret.** Take a move with no faults, as a sequence of steps by one party at a time. Say that a state *favors H* if H would serve in the end, were all its nodes restarted there, with T cut off
 and all messages in flight lost. That depends only on the states of H and D. Define *favors T* likewise. By requirement 1, each state favors at least one cell. The first favors H, and the last does not, since T may have acknowledged

@@ -27,7 +27,7 @@ Shares that add up would not do either: the floors that hold one largest request
 So each listener keeps its limit, and also charges what it holds to the connection's `fairshare.Meter`. That includes the connection itself, small frames and Redis's allowance.
 The node's ledger adds those up by caller, and keeps the sum within a quarter of `--memory`. Near that limit it refuses the callers that hold much. At the limit it closes connections,
 first of strangers and then of the token that holds the most. A closed connection counts until its work has ended, and new ones are accepted slowly while such remains are large.
-[limits.md](../../docs/reference/limits.md#all-callers-together) has the numbers, and says what is outside the sum.
+[limits.md](../../docs/reference/limits.md#memory) has the numbers, and says what is outside the sum.
 
 The ledger's first limit was a third. That held against a reader, but a token that also flooded the node with large writes took it to 565 MiB of 512: the copies that wait for the event loop beside their frames
 were not charged, and the queues behind the listeners were full too. Those copies are now charged, and the limit is a quarter. A node with 128 MiB still reached 187 MiB, so the least `--memory` is now 256 MiB.

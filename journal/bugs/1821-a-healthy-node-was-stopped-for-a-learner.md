@@ -21,7 +21,7 @@ An operator who had followed the advice would have emptied a third disk in that 
 ## The cause
 
 `watches.checkHistory` stopped any node that has a replica with a later generation than the trusted history's. It did not ask whether that replica is only a learner.
-[The runbook](../../docs/operations/runbook.md#a-cell-has-lost-power) describes such an exit for a node that the operator gave up, which this one was not.
+[The runbook](../../docs/operations/restarts.md#a-node-does-not-come-back) describes such an exit for a node that the operator gave up, which this one was not.
 
 ## The fix
 

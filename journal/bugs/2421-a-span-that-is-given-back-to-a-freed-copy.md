@@ -8,7 +8,7 @@
 
 ## The cause
 
-This is what was left of [2420](2420-an-abandoned-failover-undid-a-move.md). It takes an operator who breaks the assumption in [recovery.md](../../docs/operations/recovery.md#what-it-cannot-know).
+This is what was left of [2420](2420-an-abandoned-failover-undid-a-move.md). It takes an operator who breaks the assumption in [recovery.md](../../docs/operations/recovery.md#the-directory-has-forgotten-a-decision).
 The record named a copy that had no ranges, and the cell's span manager waited for them for ever. Status said only that the span waited for the cell to take it up.
 
 A second failover of the old home made the stale standby serve. The fleet still did not settle, because the old home never took up a record that named its freed copy as a retired one.

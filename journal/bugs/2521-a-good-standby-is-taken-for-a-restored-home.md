@@ -37,7 +37,7 @@ A copy with a range that went back, or that is silent just then, is still no sta
 ## Review
 
 An independent review found that the replacement is not as strict as the first story. It has one more check, but an easier schedule, and the first schedule still leaves the span closed.
-That breaks a promise: [cells.md](../../docs/concepts/cells.md#when-a-cell-goes-back) says that a standby some of whose ranges went back can be failed over with `--accept-unknown-loss`.
+That breaks a promise: [cells.md](../../docs/concepts/cells.md#when-a-cell-restarts) says that a standby some of whose ranges went back can be failed over with `--accept-unknown-loss`.
 Only the first story's comment was wrong. So that story is back, with its schedule and its checks unchanged, as `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, and the bug is open again.
 The review did not try to fix it. The one attempt, under "The cause", lost an order.
 

@@ -9,7 +9,7 @@
 ## How it showed
 
 The fix of [2401](2401-healthy-voters-wait-for-a-learner-that-cannot-win.md) named this case as a cost, and an independent review wrote the story for it.
-Only one voter of three is down and no disk has lost data, so [P2](../../docs/promises/p02-minority.md) promises that the range takes writes again with no help. No write is lost.
+Only one voter of three is down and no disk has lost data, so [P2](../../docs/promises/storage.md#p2-any-minority-may-fail) promises that the range takes writes again with no help. No write is lost.
 
 ## The cause
 

@@ -6,7 +6,7 @@
 - Test: four stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK`
 - Found by a random generator: no
 
-This is what the fix of [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) left. It takes an operator who breaks the assumption in [recovery.md](../../docs/operations/recovery.md#what-it-cannot-know).
+This is what the fix of [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) left. It takes an operator who breaks the assumption in [recovery.md](../../docs/operations/recovery.md#the-directory-has-forgotten-a-decision).
 
 ## The cause
 

@@ -8,7 +8,7 @@
 
 This breaks P11. It was first seen during the fix of [2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md), and the code before that fix does the same. The story failed in all five seeds that were run.
 
-[What is assumed](../../docs/promises/assumptions.md) lets a cell whose disks all go back lose acknowledged writes. It does not let a task run twice, and [a restore is supported](../../docs/concepts/cells.md#when-a-cell-goes-back), so this counts as a bug.
+[What is assumed](../../docs/promises/assumptions.md) lets a cell whose disks all go back lose acknowledged writes. It does not let a task run twice, and [a restore is supported](../../docs/concepts/cells.md#when-a-cell-restarts), so this counts as a bug.
 
 ## The cause
 

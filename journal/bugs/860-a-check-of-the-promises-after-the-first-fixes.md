@@ -47,7 +47,7 @@ The stated lag was true, and nothing was lost. The client remembers the highest 
 when the standby's place changes. This cause was read from the code, and not confirmed by a patch.
 
 It is a relative of clients-3, and 9fe74d7 has it too. The fault is beyond the assumptions of P5, since every copy in the cell goes back. But
-[When a cell goes back](../../docs/concepts/cells.md#when-a-cell-goes-back) does not warn of it, and the client has what it needs to refuse such an answer.
+[When a cell goes back](../../docs/concepts/cells.md#when-a-cell-restarts) does not warn of it, and the client has what it needs to refuse such an answer.
 
 ## The 33 scenes
 

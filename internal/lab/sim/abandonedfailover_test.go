@@ -103,7 +103,7 @@ func TestStoryATableKeepsItsWritesThoughAnOperatorOverrulesItsMoveFromAFreedCopy
 	settings := plainFleet()
 	settings.cells = 4
 	tellOfFleet(t, settings, func(sc *scene) {
-		sc.shoppers.running = false // The operator gives other spans two homes, as docs/concepts/cells.md warns.
+		sc.shoppers.running = false // The operator gives other spans two homes, as docs/operations/recovery.md warns.
 		first := sc.span()
 		before := sc.moveWithoutStandby(sc.span)
 		sc.expect("the old home had freed its copy", func() bool { return sc.home.latest.Abandons(first.Bounds(first.Home)) })

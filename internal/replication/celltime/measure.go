@@ -96,7 +96,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 	}
 }
 
-// maxDrift returns how far two clocks can drift apart in a time. docs/promises/README.md assumes that no monotonic clock
+// maxDrift returns how far two clocks can drift apart in a time. docs/promises/assumptions.md assumes that no monotonic clock
 // runs over 10% faster than another.
 func maxDrift(d time.Duration) time.Duration { return d.Abs() / 10 }
 
