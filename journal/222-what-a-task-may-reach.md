@@ -1,5 +1,7 @@
 # What a task may reach
 
+> **Superseded in part.** Each run has a user of its own since [800](bugs/800-a-user-id-and-a-pid-namespace-for-each-run.md).
+
 ## The problem
 On a root node a task runs as `nobody`, and must not read the node's data. Yet its work folder lies inside the data folder, which often lies
 inside `/root` or a test's private folder.

@@ -1,5 +1,7 @@
 # Paced rounds
 
+> **Superseded in part.** [6511](6511-pacing-by-need.md) shortens the tick on a node with time to spare.
+
 ## The problem
 
 A node began a round of replication as soon as a request arrived and it had room. So 30 nodes used 9.3 cores for 20,000 writes a second, in entries of 1.6 writes. Any saving bought more rounds, and freed no cores.

@@ -1,5 +1,7 @@
 # 400. Where the authority's key lives
 
+> **Superseded in part.** [550](550-what-a-tasks-token-may-do.md) limits a task's token.
+
 ## The problem
 
 Certificates must renew themselves, and a removed node must be shut out. The first needs a key that is online. The second fails if the removed

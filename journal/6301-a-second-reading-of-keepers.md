@@ -1,5 +1,7 @@
 # A second reading of keepers
 
+> **Superseded in part.** [6720](6720-keepers-by-default.md) made keepers the default.
+
 - Tests: `internal/lab/sim/keeperfaults_test.go`, and `cellstone drill keepers` in a program that is built with `-tags keepers`
 
 **The problem.** [Keepers](6300-the-keepers-log.md) were behind their gate, with one suspected loss and several weaknesses. Somebody who had not written them read all their code against the design.

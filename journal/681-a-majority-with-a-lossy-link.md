@@ -1,5 +1,7 @@
 # A majority that includes a lossy link
 
+> **Superseded** by [1860](bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md), which mended the stall.
+
 2027-01-01. Status: current. This is an investigation, and changes no code. The miss became the bug [review-1860](bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md), which has since been fixed.
 
 ```sh

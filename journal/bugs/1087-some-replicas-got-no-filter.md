@@ -1,5 +1,7 @@
 # After a restart, some replicas got no Bloom filter
 
+> **Superseded** by [3401](../3401-filters-that-survive-a-restart.md).
+
 - Bug: load-5
 - Status: partly fixed
 - What happened: A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls.

@@ -1,5 +1,7 @@
 # A home that is restored to when it had no standby is not fenced, and its deletes were lost
 
+> **Superseded** by [3000](../3000-what-has-lost-its-memory-waits.md).
+
 - Bug: review-2520
 - Status: fixed, by [3000](../3000-what-has-lost-its-memory-waits.md), which replaced the fix below
 - What happened: A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete.

@@ -1,5 +1,7 @@
 # A good standby is taken for a restored home if only its metadata range goes back
 
+> **Superseded** by [3070](../3070-a-home-that-is-behind-stays-closed.md).
+
 - Bug: review-2521
 - Status: fixed. A cold range serves nothing, so a standby that partly went back stays the standby; see [3070](../3070-a-home-that-is-behind-stays-closed.md)
 - What happened: An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed.

@@ -1,5 +1,7 @@
 # Some jobs that a restored home accepted are never replayed
 
+> **Superseded** by [3110](../3110-a-job-shard-waits-after-a-cold-start.md).
+
 - Bug: review-2600
 - Status: fixed, by [3110](../3110-a-job-shard-waits-after-a-cold-start.md). [3111](../3111-the-tests-of-jobs-that-were-replaced.md) names its tests now.
 - What happened: A restored home accepted a job beside a former standby. The job was lost when that home was destroyed before it reached the directory. It was also lost when the directory had been restored too, and the real standby returned after more than 5 minutes.

@@ -1,5 +1,7 @@
 # A restore to before the oldest name that a learner has
 
+> **Superseded** by [3020](../3020-only-an-operator-chooses-a-learners-copy.md).
+
 - Bug: review-2640
 - Status: fixed
 - What happened: 258 leaders wrote in a range. Every disk of the cell but a learner's was then restored to before them, the clocks went back too, and the range took five writes. A trust of the learner erased those writes.

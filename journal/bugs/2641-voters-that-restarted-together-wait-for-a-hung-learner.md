@@ -1,5 +1,7 @@
 # Voters that restarted together wait for a hung learner
 
+> **Superseded** by [3020](../3020-only-an-operator-chooses-a-learners-copy.md).
+
 - Bug: review-2641
 - Status: fixed
 - What happened: All three voters of a range lost power when only a learner had stored the last entry. The learner's disk hung, and its node was trusted needlessly. The voters restarted, one stopped again, and the other two elected no leader in 40 s.

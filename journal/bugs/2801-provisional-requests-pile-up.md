@@ -1,5 +1,7 @@
 # Provisional requests pile up while the directory is down
 
+> **Superseded** by [3110](../3110-a-job-shard-waits-after-a-cold-start.md).
+
 - Bug: review-2801
 - Status: fixed, by [3110](../3110-a-job-shard-waits-after-a-cold-start.md). [3111](../3111-the-tests-of-jobs-that-were-replaced.md) names its tests now.
 - What happened: A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number.

@@ -1,5 +1,7 @@
 # A replayed job runs beside its first tasks in a cell that was not failed over
 
+> **Superseded** by [3110](../3110-a-job-shard-waits-after-a-cold-start.md).
+
 - Bug: review-2802
 - Status: fixed, by [3110](../3110-a-job-shard-waits-after-a-cold-start.md). [3111](../3111-the-tests-of-jobs-that-were-replaced.md) names its tests now.
 - What happened: A provisional job's tasks were spread over three cells, and its own job shard then went to a copy that had never had it. The replay started a task that was still running in another cell. That breaks P11.

@@ -1,5 +1,7 @@
 # A restored directory names a freed copy, and that is not detected
 
+> **Superseded** by [3090](../3090-whom-a-cold-directory-waits-for.md).
+
 - Bug: review-2821
 - Status: fixed
 - What happened: An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever.

@@ -1,5 +1,7 @@
 # Voters wait for a hung learner that has applied nothing of its last term
 
+> **Superseded** by [3020](../3020-only-an-operator-chooses-a-learners-copy.md).
+
 - Bug: review-2841
 - Status: fixed
 - What happened: A leader stopped just after its election, while one voter was cut off. A learner had that leader's first entry. Its disk hung, and its node was trusted needlessly. The two voters that were left elected no leader in 40 s.

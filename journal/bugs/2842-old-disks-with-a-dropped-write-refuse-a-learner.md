@@ -1,5 +1,7 @@
 # Old disks that have a dropped write refuse a learner
 
+> **Superseded** by [3020](../3020-only-an-operator-chooses-a-learners-copy.md).
+
 - Bug: review-2842
 - Status: fixed
 - What happened: All three voters of a range went back to old disks, which had a write that the range had since dropped. A learner had five later writes. Status did not name it, and the trust that it advised gave those writes up.

@@ -1,5 +1,7 @@
 # A restored home runs a task that it had passed on
 
+> **Superseded** by [3110](../3110-a-job-shard-waits-after-a-cold-start.md).
+
 - Bug: review-2861
 - Status: fixed, by [3110](../3110-a-job-shard-waits-after-a-cold-start.md). [3111](../3111-the-tests-of-jobs-that-were-replaced.md) names its tests now.
 - What happened: In the simulation, a cell passed three lost tasks to other cells. It was then restored from earlier disks, with its standby out of reach, and started the tasks again while they still ran there.

@@ -1,5 +1,7 @@
 # A restored home forgets a remote lease
 
+> **Superseded** by [3110](../3110-a-job-shard-waits-after-a-cold-start.md).
+
 - Bug: review-2862
 - Status: fixed, by [3110](../3110-a-job-shard-waits-after-a-cold-start.md). [3111](../3111-the-tests-of-jobs-that-were-replaced.md) names its tests now.
 - What happened: In the simulation, a cell ran three lost tasks on remote leases, and was restored from disks that lacked those leases. A task started again 5 s after the restore, while its remote lease still ran.

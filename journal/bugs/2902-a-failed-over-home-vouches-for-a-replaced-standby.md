@@ -1,5 +1,7 @@
 # A failed-over home frees a replaced standby, and can then lose the write itself
 
+> **Superseded** by [3070](../3070-a-home-that-is-behind-stays-closed.md).
+
 - Bug: review-2902
 - Status: fixed, by [3071](../3071-the-proof-that-frees-a-replaced-standby.md)
 - What happened: In the simulation, a home was failed over while its new standby lacked a write that the replaced one had. The home returned, and the replaced standby was freed. The home was then restored before it had been salvaged, and no salvage listed the write.

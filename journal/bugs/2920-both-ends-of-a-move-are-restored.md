@@ -1,5 +1,7 @@
 # Both ends of a move are restored, and no salvage lists the old home's writes
 
+> **Superseded** by [3000](../3000-what-has-lost-its-memory-waits.md).
+
 - Bug: review-2920
 - Status: fixed, by [3000](../3000-what-has-lost-its-memory-waits.md), which replaced the fix below
 - What happened: A span moved to its standby, and both cells were then restored to before the move. The old home got leases from the other, and acknowledged writes. Those that had not been copied when the cells learned of the move were lost, and no salvage listed them.

@@ -1,5 +1,7 @@
 # A failover to a restored standby dropped jobs with no warning
 
+> **Superseded** by [6030](../6030-a-standby-that-may-have-gone-back.md).
+
 **Found by** an independent check of the promises against 8ccf7e51, once. A cell was restored while another was down, the second was failed over onto it, and four accepted jobs were gone.
 On another seed the failover had been refused. That check did not record whose home the jobs had, and there are two ways.
 

@@ -1,5 +1,7 @@
 # Tombstones in the new home, and other writes that an overflow leaves no trace of
 
+> **Superseded** by [6010](../6010-a-log-of-deletes.md).
+
 - Bugs: copies-3 and ledger-2. Both are open.
 - Tests, marked: `TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenDeletedSince` and `TestStoryASalvageListsADroppedWriteThatExpiredBeforeAnOverflow`
 

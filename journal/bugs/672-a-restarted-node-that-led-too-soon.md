@@ -1,5 +1,7 @@
 # A restarted node that led too soon
 
+> **Superseded** by [3401](../3401-filters-that-survive-a-restart.md).
+
 - Date: 2027-01-01. Status: current. It removes one cause of refusals after a restart. A second cause is left.
 - Winner: `8f33267`, and its correction `179826e`. Loser: `be22e76`.
 - Repeat: `TOP_RATE=114818 scripts/performance stall-3-kill --patience=3m`

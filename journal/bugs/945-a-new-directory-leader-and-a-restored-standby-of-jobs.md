@@ -1,5 +1,7 @@
 # A new leader of the directory does not know that a standby of jobs went back
 
+> **Superseded** by [6030](../6030-a-standby-that-may-have-gone-back.md).
+
 - Bug: review-945
 - Status: fixed
 - What happened: a failover to a restored standby did not say that accepted jobs may be missing, because the directory had a new leader.
