@@ -69,6 +69,8 @@ type Manager struct {
 	warmth warmth
 	marks  marks
 
+	attestations uint64 // How many have been asked for.
+
 	leases   leases
 	renewed  map[string]time.Duration // When each home was last given a grant.
 	grantors map[string]*actor.Task
@@ -112,6 +114,7 @@ func (e *Manager) Methods() actor.Methods {
 		fleet.MethodPoll:     actor.Typed(e.poll),
 		fleet.MethodNodeSync: actor.Typed(e.nodeSync),
 		fleet.MethodProbe:    actor.Typed(e.probe),
+		fleet.MethodAttest:   actor.Typed(e.attest),
 		fleet.MethodSalvage:  actor.Typed(e.salvageAll),
 		fleet.MethodCompare:  actor.Typed(e.compare),
 

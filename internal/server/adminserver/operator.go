@@ -283,7 +283,7 @@ func relay[Request, Reply any](d *Server, from adminapi.Method[Request, Reply], 
 
 // forget also shuts out a cell that it retires, whose disks may now be in anybody's hands.
 func (d *Server) forget(ctx context.Context, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
-	forgotten, err := direct[adminapi.Forgotten](ctx, d, actor.Timeout, directory.MethodForget, req)
+	forgotten, err := direct[adminapi.Forgotten](ctx, d, directory.ForgetTimeout, directory.MethodForget, req)
 	if err == nil && forgotten.Retired && forgotten.CellID != "" && d.cfg.ShutOutCell != nil {
 		d.cfg.ShutOutCell(ctx, forgotten.CellID)
 	}
