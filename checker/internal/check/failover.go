@@ -73,6 +73,9 @@ func (c *checker) toldFailovers() (told []*failover) {
 func (c *checker) failovers() (all []*failover) {
 	for _, f := range c.toldFailovers() {
 		if i := slices.IndexFunc(all, func(g *failover) bool { return g.ID == f.ID }); i >= 0 {
+			if c.mayCeaseToBeWhole(all[i]) { // The first event keeps what was said at first.
+				f.Whole = all[i].Whole
+			}
 			if !c.expect("figures", reflect.DeepEqual(f.Promotion, all[i].Promotion)) {
 				a, _ := json.Marshal(all[i].Promotion)
 				b, _ := json.Marshal(f.Promotion)
@@ -93,6 +96,14 @@ func (c *checker) failovers() (all []*failover) {
 		all = append(all, f)
 	}
 	return all
+}
+
+// mayCeaseToBeWhole reports whether a cell went back after a failover began, or the operator gave something up.
+func (c *checker) mayCeaseToBeWhole(f *failover) bool {
+	return slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.at > f.Begin }) ||
+		slices.ContainsFunc(c.Notes, func(n history.Note) bool {
+			return n.Begin >= f.Begin && (strings.Contains(n.Command, "cell adopt ") || strings.Contains(n.Command, "cell forget "))
+		})
 }
 
 // findCommand dates a failover by the first command since the fleet was last made whole, and returns the most loss that such a command allowed.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -292,10 +293,18 @@ func TestANewHomeWaitsForItsTailUntilItIsAdopted(t *testing.T) {
 	if k.run(time.Minute); k.record().State() != fleet.Promoted {
 		t.Fatalf("got %+v", k.record())
 	}
+	before := k.stored
 	reply, err := k.adopt(k.standby.name)
 	k.run(time.Second)
 	if s := k.record(); err != nil || !slices.Contains(reply.KeptIn, k.keeper.name) || s.AwaitsCut() || s.WholeSince(0) || !s.RetiredCopies[0].Uncertain {
 		t.Fatalf("got %+v, %v, and the span %+v", reply, err, s)
+	}
+	for _, m := range []*fleet.Map{k.stored.Merge(before), before.Merge(k.stored)} {
+		events := FailoverEvents(m)
+		if !reportFailovers(before, k.home.name).Whole || reportFailovers(m, k.home.name).Whole || len(events) != 2 ||
+			!reflect.DeepEqual(events[:1], FailoverEvents(before)) || events[1].Outcome != adminapi.OutcomeNotWhole || events[1].Failover.Whole {
+			t.Fatalf("the records were %+v, and are %+v, with the events %+v", before.Failovers, m.Failovers, events)
+		}
 	}
 	k.expectProblem("unsalvaged", k.keeper.name+" keeps a log")
 	listed := adminapi.NameRetiredLog(k.record(), k.record().RetiredLogs[0])
