@@ -113,31 +113,51 @@ func TestStoryASalvageListsNoJobAfterAPlainFailover(t *testing.T) {
 // A sweep takes a job from 10 minutes after its end, and the old home may return much later.
 func TestStoryASalvageListsNoJobThatItsNewHomeHasSwept(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
-		service.Spec.Count = 0
-		sc.acceptJob(service)
-		key := append(engine.ShardOf(service.Spec.Name).Prefix(), service.Spec.Name...)
-		run := func(op kv.Op) (row kv.Item) {
-			sc.await("an operation on the job's row", func() error {
-				err := errors.New("it was not answered")
-				newOrderLog(sc.globe, nil).send(sc.jobShard(service).Home, kv.Command{Ops: []kv.Op{op}}, func(result kv.Result) {
-					if result.Code == kv.OK {
-						row, err = result.Items[0], nil
-					}
-				})
-				sc.wait(time.Second)
-				return err
-			})
-			return row
-		}
-		sc.isolate(sc.home)
-		run(kv.Op{Kind: kv.Put, Key: key, Value: run(kv.Op{Kind: kv.Get, Key: key}).Value}) // As news of a task would.
-		sc.failOver(sc.home, anyLoss)
-		run(kv.Op{Kind: kv.Delete, Key: key})
-		sc.heal()
-		sc.settle()
+		sc.sweepAfterFailover(service, func() { sc.failOver(sc.home, anyLoss) })
 		jobs := sc.salvagedJobs()
 		sc.must(len(jobs) == 0, "the salvage lists %+v", jobs)
 	})
+}
+
+// The standby has restarted, so nothing shows that it had the job.
+func TestStoryASalvageThatMayListASweptJobIsUncertain(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.sweepAfterFailover(service, func() {
+			powerCycle(sc.standby)
+			sc.wait(10 * time.Second)
+			sc.mustFailOverAtAnyCost(sc.home)
+		})
+		pages := newOrderLog(sc.globe, nil).salvagePages(sc.home)
+		i := slices.IndexFunc(pages, func(page fleet.SalvagePage) bool { return len(page.Jobs) > 0 })
+		sc.must(i >= 0, "the scene is not set: no job is listed")
+		sc.must(pages[i].Uncertain, "a job that was kept is listed as certain: %+v", pages[i])
+	})
+}
+
+// sweepAfterFailover has a job's old home rewrite its row unseen, and the new home delete it.
+func (sc *scene) sweepAfterFailover(service *jobcheck.Order, failOver func()) {
+	service.Spec.Count = 0
+	sc.acceptJob(service)
+	key := append(engine.ShardOf(service.Spec.Name).Prefix(), service.Spec.Name...)
+	run := func(op kv.Op) (row kv.Item) {
+		sc.await("an operation on the job's row", func() error {
+			err := errors.New("it was not answered")
+			newOrderLog(sc.globe, nil).send(sc.jobShard(service).Home, kv.Command{Ops: []kv.Op{op}}, func(result kv.Result) {
+				if result.Code == kv.OK {
+					row, err = result.Items[0], nil
+				}
+			})
+			sc.wait(time.Second)
+			return err
+		})
+		return row
+	}
+	sc.isolate(sc.home)
+	run(kv.Op{Kind: kv.Put, Key: key, Value: run(kv.Op{Kind: kv.Get, Key: key}).Value}) // As news of a task would.
+	failOver()
+	run(kv.Op{Kind: kv.Delete, Key: key})
+	sc.heal()
+	sc.settle()
 }
 
 // holdReportsOf keeps a cell's reports from the directory, by any route.

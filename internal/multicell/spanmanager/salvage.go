@@ -143,7 +143,8 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 		if err != nil {
 			return fleet.SalvagePage{}, err
 		}
-		page = fleet.SalvagePage{Jobs: jobs, Uncertain: len(jobs) > 0 && (uncertain || !compared)}
+		mayBeSwept := keptUpTo == 0
+		page = fleet.SalvagePage{Jobs: jobs, Uncertain: len(jobs) > 0 && (mayBeSwept || !compared)}
 		compares, lacks = compared, false // Only a job that has ended is ever deleted.
 	}
 	switch {
