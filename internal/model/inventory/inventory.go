@@ -58,6 +58,7 @@ type Inventory struct {
 	fetches   fetches
 	shortages shortages
 	holds     recentHolds
+	leaps     leaps
 
 	fetchingAhead sync.Map    // Its keys are the shareIDs for which that is being done.
 	hasStock      atomic.Bool // A change of stock has succeeded outside any restore.

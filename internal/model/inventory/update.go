@@ -173,7 +173,7 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 	}
 	termOp := -1
 	if next.State == Held {
-		termOp, ops = len(ops), append(ops, u.term.isRecent(u.shard), kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
+		termOp, ops = len(ops), append(ops, u.term.isRecent(u.shard), put(u.shard.dueKey(u.id, next.Expires), u.term.dueValue()))
 	}
 	plainOp := -1
 	if u.finishes && !u.durable && !u.layout.NoStandby {
@@ -215,7 +215,7 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 		}
 		return errChanged
 	case result.FailedOp == termOp:
-		u.term.from = result.Items[0].Version
+		u.term.correct(result.Items[0].Version)
 		return errChanged
 	case result.FailedOp == plainOp:
 		u.durable = true

@@ -89,12 +89,15 @@ const (
 	IfConfirmed   // It is missing, or no failover to a standby can drop its value.
 	IfReached     // Whatever it holds, the cell's time is known to have reached Version. A clock that may be ahead does not count.
 	IfBefore      // Whatever it holds, a key that expires at Version would be live. A failure gives only the time, as its item's Version.
+
+	// IfSurelyBefore is IfBefore by the latest time that may prove to be true. A failure gives the time that the cell goes by meanwhile.
+	IfSurelyBefore
 )
 
 // A Condition must hold for the whole command to take effect.
 type Condition struct {
 	Test    Test
-	Version Version // For IfVersion, IfAbsentSince, IfBelow, IfReached and IfBefore.
+	Version Version // For IfVersion, IfAbsentSince, IfBelow, IfReached, IfBefore and IfSurelyBefore.
 	Value   []byte  // For IfValue.
 }
 
@@ -247,7 +250,7 @@ func (c *Command) validate(maxKeySize int) error {
 
 func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfBefore:
+	case !op.Kind.isForUsers() || op.If.Test > IfSurelyBefore:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")
