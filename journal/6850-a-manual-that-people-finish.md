@@ -21,7 +21,7 @@ and a restore that is undone during a standby's replacement the same weight. Ear
 | | Words |
 | --- | --- |
 | Before | 127,900 |
-| Formats, now `FORMAT.md` beside each package, unchanged | 12,400 |
+| Formats, now `FORMAT.md` beside each package, unchanged | 12,500 |
 | The references of the simulation, the drills and the benchmarks, now beside their code, unchanged | 16,500 |
 | Cut by rewriting | about 41,000 |
 | After | about 58,000 |
@@ -32,7 +32,13 @@ A script compared each old paragraph and row with the new pages. Any whose words
 [6851](6851-details-of-applications.md), [6852](6852-details-of-jobs.md), [6853](6853-details-of-operations.md) and [6854](6854-details-of-concepts.md).
 That errs toward keeping, so they repeat much that the manual says in other words. A second script listed each flag, field and error code that had vanished, and the codes went back into the command line's page.
 
+## Checks
+
+Every command and flag that the manual names was compared with the program's help. The carts' and the runbook's commands were played on a local fleet, with an adoption after a restore, a vouch after a power cut, and a cold cell.
+
 ## What remains
 
+- No new reader has followed the pages, and nobody but their writer has compared the promises with the old ones. The pages on `node trust`, on replacing the directory and on upgrading were not played.
+- Only the plainest cases of entries that were superseded are marked, 54 in all. The index was made from the entries' titles and openings.
 - The pages beside the code were moved and not rewritten, and several of the formats are hard to read.
 - The page on performance is still one table of many commits' results. It needs one run of the final code.
