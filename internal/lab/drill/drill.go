@@ -63,7 +63,9 @@ type Drill struct {
 
 	carts bool // Callers in every cell use an inventory throughout.
 
-	tills bool // They check out with a durable inventory, and a standing order may fail a cell over.
+	tills bool // They check out with a durable inventory.
+
+	standingOrder bool // One may fail a cell over.
 
 	// A crowd offers the load that matters, and each cell has cores of its own.
 	crowd bool
