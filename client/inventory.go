@@ -59,9 +59,16 @@ const (
 type Cart struct {
 	ID      string
 	State   CartState
-	Lines   []Line    // In order of item.
-	Order   []byte    // What was given to Place.
+	Lines   []Line    // In order of item, as they were held or placed.
+	Order   []byte    // What was given to Place, or to the last Update.
 	Expires time.Time // Of a hold.
+
+	// These are for a cart that has been placed.
+	Placed   time.Time
+	Version  Version // It rises with each change.
+	Final    bool    // It cannot be canceled.
+	Returned []Line  // The sum of its returns.
+	Scrapped []Line  // The part of those that was not restocked.
 
 	// Duplicate reports that the cart was already as asked. An attempt of this same call, whose reply was lost, may have
 	// made it so.
@@ -129,8 +136,8 @@ func (inv *Inventory) place(ctx context.Context, id string, lines []Line, order 
 	})
 }
 
-// Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a call
-// whose outcome was unknown from taking effect later.
+// Cancel frees the units of a hold, or those of an order that have not been returned, however old, unless it is final. It writes the
+// cart even if there is none, and so stops a call whose outcome was unknown from taking effect later.
 //
 // It takes [WaitRemote], and waits for the standby anyway if the inventory is durable, or the order waited or has been archived.
 func (inv *Inventory) Cancel(ctx context.Context, id string, opts ...Option) (Cart, error) {
@@ -216,14 +223,23 @@ func cartOf(id string, found inventory.Cart) Cart {
 	cart := Cart{
 		ID: id, State: CartState(found.State.String()), Order: found.Order,
 		Duplicate: found.Duplicate, Fetched: found.Fetched, ShardClosed: found.ShardClosed,
+		Lines: linesOf(found.Lines), Returned: linesOf(found.Returned), Scrapped: linesOf(found.Scrapped),
+		Version: Version(found.Version), Final: found.Final,
 	}
-	for _, line := range found.Lines {
-		cart.Lines = append(cart.Lines, Line(line))
+	if found.PlacedAt != 0 {
+		cart.Placed = time.UnixMicro(int64(found.PlacedAt))
 	}
 	if found.Expires != 0 {
 		cart.Expires = time.UnixMicro(int64(found.Expires))
 	}
 	return cart
+}
+
+func linesOf(plain []inventory.Line) (lines []Line) {
+	for _, line := range plain {
+		lines = append(lines, Line(line))
+	}
+	return lines
 }
 
 func plainLines(lines []Line) []inventory.Line {

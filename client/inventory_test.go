@@ -180,3 +180,21 @@ func TestBuyersRaceForTheLastUnits(t *testing.T) {
 	s.wantStock("mug", 1)
 	s.wantStock("tea", 980)
 }
+
+func TestAHoldOfTheMostLinesIsReplacedWhole(t *testing.T) {
+	stock := map[string]int64{}
+	var lines [2][]client.Line
+	for i := range 2 * client.MaxCartLines {
+		item := fmt.Sprint("item-", i)
+		stock[item], lines[i%2] = 2, append(lines[i%2], client.Line{Item: item, Quantity: 2})
+	}
+	s, ctx := newShop(t, stock), t.Context()
+	id := s.newID()
+	s.wantCart(client.CartHeld, false)(s.Hold(ctx, id, lines[0], time.Hour))
+	s.wantCart(client.CartPlaced, false)(s.Place(ctx, id, lines[1], nil))
+	s.wantStock("item-198", 2)
+	s.wantStock("item-199", 0)
+	s.wantCart(client.CartPlaced, false)(s.Return(ctx, id, client.Return{RequestID: "all", Lines: lines[1]}))
+	s.wantCart(client.CartCanceled, false)(s.Cancel(ctx, id))
+	s.wantStock("item-199", 2)
+}

@@ -28,6 +28,7 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.ok("inventory", "create", "default", "--wait-remote=false")
 	sh.subtest("the command line", testCartCommands)
 	sh.subtest("a customer's keys", testCustomersKeys)
+	sh.subtest("an order changes", testAnOrderChanges)
 	sh.subtest("JSON", testCartsInJSON)
 	sh.subtest("gRPC", testCartsInGRPC)
 	sh.subtest("Redis", testCartsInRedis)
@@ -68,6 +69,32 @@ func testCartCommands(sh shell) {
 	sh.run("cart", "place", id).exits(1).has(`{"reason": "cart_ended"}`)
 	sh.ok("stock", "add", "mug", "--by=-3")
 	sh.ok("stock", "get", "mug").has(`{"available": 0, "exact": true}`)
+}
+
+func testAnOrderChanges(sh shell) {
+	sh.ok("inventory", "create", "brief", "--keep=1s", "--wait-remote", "--feed=1h")
+	in := func(args ...string) []string { return append(args, "--inventory=brief") }
+	sh.ok(in("stock", "add", "mug", "--by=10")...)
+	id := sh.ok(in("cart", "new")...).object()["id"].(string)
+	placed := sh.ok(in("cart", "place", id, "mug=3", "--order=new")...).says("placed").object()
+	cursor := sh.ok(in("changes")...).object()["cursor"].(string)
+	tagged := strings.IndexByte(id, '/') + 10
+	sh.insist("get", "{"+id[:tagged]+"}"+id[tagged:], "--table=brief:archive")
+
+	ifPlaced := fmt.Sprintf("--if-version=%.0f", placed["version"])
+	sh.ok(in("cart", "update", id, "--order=shipped", "--final", ifPlaced)...).has(`{"order": "shipped", "final": true}`)
+	sh.run(in("cart", "update", id, "--order=void", ifPlaced)...).exits(1).has(`{"reason": "version_changed"}`)
+	sh.run(in("cart", "cancel", id)...).exits(1).has(`{"reason": "order_final"}`)
+	sh.run(in("cart", "update", id)...).fails(2, "bad_request")
+	sh.run(in("cart", "return", id, "mug=1")...).fails(2, "bad_usage")
+	sh.run(in("cart", "return", id, "mug=4", "--request-id=a")...).fails(2, "bad_request").says("3 were ordered")
+	sh.run(in("cart", "return", id, "mug=1", "--request-id=a", "--customer=82")...).fails(2, "wrong_customer")
+	sh.ok(in("cart", "return", id, "mug=1", "--request-id=a")...)
+	sh.ok(in("cart", "return", id, "mug=1", "--request-id=a")...).has(`{"duplicate": true}`)
+	sh.ok(in("cart", "return", id, "mug=1", "--request-id=b", "--no-restock")...).has(`{"returned": [{"quantity": 2}], "scrapped": [{"quantity": 1}]}`)
+	sh.ok(in("stock", "get", "mug")...).has(`{"available": 8}`)
+	sh.ok(in("changes", "--after="+cursor)...).
+		has(`{"changes": [{"value": "shipped"}, {"status": {"returned": [{"quantity": 1}]}}, {"status": {"scrapped": [{"quantity": 1}]}}]}`)
 }
 
 func testCustomersKeys(sh shell) {
@@ -128,6 +155,11 @@ func testCartsInJSON(sh shell) {
 	post("InventoryService/Place", `{"id": %q, "order_bytes": "/w=="}`, id).has(`{"state": "placed", "order_bytes": "/w==", "lines": [{"quantity": "2"}]}`)
 	post("InventoryService/GetStock", `{"item": "pen"}`).has(`{"available": "1"}`)
 	post("InventoryService/AddStock", `{"item": "pen", "by": -2}`).has(`{"applied": false, "reason": "sold_out", "available": "1"}`)
+	const onePen = `{"id": %q, "lines": [{"item": "pen", "quantity": 1}], "request_id": %q}`
+	post("InventoryService/Return", onePen, id, "").exits(400).says("request id")
+	post("InventoryService/Return", onePen, id, "r").has(`{"state": "placed", "status": {"returned": [{"quantity": "1"}], "final": false}}`)
+	post("InventoryService/Update", `{"id": %q, "order": "x", "if_version": 1}`, id).has(`{"applied": false, "reason": "version_changed"}`)
+	post("InventoryService/Update", `{"id": %q, "order": ""}`, id).has(`{"applied": true, "duplicate": false, "order": ""}`)
 	post("InventoryService/Cancel", `{"id": %q}`, id).has(`{"state": "canceled"}`)
 
 	id = post("InventoryService/NewCartId", `{"customer": "81", "cell": "east-1"}`).says("east-1/").object()["id"]

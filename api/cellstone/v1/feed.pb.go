@@ -212,8 +212,9 @@ type Change struct {
 	Epoch    uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Position string `protobuf:"bytes,11,opt,name=position,proto3" json:"position,omitempty"`
 	// Only an inventory's feed has these. See CartResponse.
-	State         *string `protobuf:"bytes,12,opt,name=state,proto3,oneof" json:"state,omitempty"`
-	Lines         []*Line `protobuf:"bytes,13,rep,name=lines,proto3" json:"lines,omitempty"`
+	State         *string      `protobuf:"bytes,12,opt,name=state,proto3,oneof" json:"state,omitempty"`
+	Lines         []*Line      `protobuf:"bytes,13,rep,name=lines,proto3" json:"lines,omitempty"`
+	Status        *OrderStatus `protobuf:"bytes,14,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +340,13 @@ func (x *Change) GetLines() []*Line {
 	return nil
 }
 
+func (x *Change) GetStatus() *OrderStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 // DroppedChanges says that a failover has undone some changes that were delivered: those whose position is from first
 // to last, and whose (epoch, version) is greater than (after_epoch, after_version). Read their keys again.
 type DroppedChanges struct {
@@ -427,7 +435,7 @@ const file_cellstone_v1_feed_proto_rawDesc = "" +
 	"\adropped\x18\x01 \x03(\v2\x1c.cellstone.v1.DroppedChangesR\adropped\x12.\n" +
 	"\achanges\x18\x02 \x03(\v2\x14.cellstone.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\xd1\x03\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\x84\x04\n" +
 	"\x06Change\x12\x15\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x88\x01\x01\x12 \n" +
 	"\tkey_bytes\x18\x02 \x01(\fH\x01R\bkeyBytes\x88\x01\x01\x12\x19\n" +
@@ -443,7 +451,8 @@ const file_cellstone_v1_feed_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\v \x01(\tR\bposition\x12\x19\n" +
 	"\x05state\x18\f \x01(\tH\x04R\x05state\x88\x01\x01\x12(\n" +
-	"\x05lines\x18\r \x03(\v2\x12.cellstone.v1.LineR\x05linesB\x06\n" +
+	"\x05lines\x18\r \x03(\v2\x12.cellstone.v1.LineR\x05lines\x121\n" +
+	"\x06status\x18\x0e \x01(\v2\x19.cellstone.v1.OrderStatusR\x06statusB\x06\n" +
 	"\x04_keyB\f\n" +
 	"\n" +
 	"_key_bytesB\b\n" +
@@ -480,6 +489,7 @@ var file_cellstone_v1_feed_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 4: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 	(*Line)(nil),                  // 6: cellstone.v1.Line
+	(*OrderStatus)(nil),           // 7: cellstone.v1.OrderStatus
 }
 var file_cellstone_v1_feed_proto_depIdxs = []int32{
 	4, // 0: cellstone.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
@@ -487,13 +497,14 @@ var file_cellstone_v1_feed_proto_depIdxs = []int32{
 	2, // 2: cellstone.v1.ChangesResponse.changes:type_name -> cellstone.v1.Change
 	5, // 3: cellstone.v1.Change.expires:type_name -> google.protobuf.Timestamp
 	6, // 4: cellstone.v1.Change.lines:type_name -> cellstone.v1.Line
-	0, // 5: cellstone.v1.FeedService.Changes:input_type -> cellstone.v1.ChangesRequest
-	1, // 6: cellstone.v1.FeedService.Changes:output_type -> cellstone.v1.ChangesResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: cellstone.v1.Change.status:type_name -> cellstone.v1.OrderStatus
+	0, // 6: cellstone.v1.FeedService.Changes:input_type -> cellstone.v1.ChangesRequest
+	1, // 7: cellstone.v1.FeedService.Changes:output_type -> cellstone.v1.ChangesResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_feed_proto_init() }

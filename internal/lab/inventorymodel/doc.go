@@ -16,7 +16,7 @@
 //	state_test.go       the state, and what bounds a search
 //	invariants_test.go  what must hold
 //	transfers_test.go   units move between the home and the shards
-//	carts_test.go       carts take units, and move to the archive
+//	carts_test.go       carts take units, are returned, and move to the archive and back
 //	reopen_test.go      a shard fails over, and is reopened
 //	durable_test.go     a shard makes its orders wait, and so needs no replay
 //	count_test.go       a caller finds out whether the item is sold out

@@ -14,7 +14,7 @@ const (
 	firstExpiryPage = 64
 
 	// expiryRead is how many carts one command reads. All could have become the largest orders since the scan.
-	expiryRead = kv.MaxCommandSize/MaxOrderSize - 4
+	expiryRead = kv.MaxCommandSize / maxRecordSize
 )
 
 // A duePage has the carts whose holds were due at some time.

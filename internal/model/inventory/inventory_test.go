@@ -41,7 +41,7 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		says string
 	}{
 		{place(Line{"mug", 1}, Line{"cap", 1}, Line{"mug", 2}), BadRequest, `"mug" twice`},
-		{place(tooMany...), BadRequest, "at most 20 lines"},
+		{place(tooMany...), BadRequest, "at most 100 lines"},
 		{place(Line{"mug", 0}), BadRequest, "at least 1"},
 		{place(Line{"mug", -1}), BadRequest, "at least 1"},
 		{place(Line{"mug", math.MaxInt64}), Overflow, "at most"},
@@ -60,6 +60,12 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		{errorIn(inv.Hold(d, testID, mugs, 0)), BadRequest, "a hold lasts"},
 		{errorIn(inv.Hold(d, testID, mugs, math.MaxInt64)), BadRequest, "a hold lasts"},
 		{errorIn(inv.Cancel(d, elsewhere, false)), UnknownCell, "north-9"},
+		{errorIn(inv.Return(d, testID, Return{RequestID: "r"}, false)), BadRequest, "needs a line"},
+		{errorIn(inv.Return(d, testID, Return{Lines: mugs}, false)), BadRequest, "request id"},
+		{errorIn(inv.Return(d, testID, Return{RequestID: "r", Lines: []Line{{"mug", -1}}}, false)), BadRequest, "at least 1"},
+		{errorIn(alone.Return(d, testID, Return{RequestID: "r", Lines: mugs}, true)), BadRequest, "no standby"},
+		{errorIn(inv.Update(d, testID, Update{}, false)), BadRequest, "or makes it final"},
+		{errorIn(inv.Update(d, testID, Update{Order: new(make([]byte, MaxOrderSize+1))}, false)), BadRequest, "an order has at most"},
 		{errorIn(inv.Cart(d, elsewhere)), UnknownCell, "north-9"},
 		{errorIn(inv.Stock(d, "{mug}")), BadRequest, "no braces"},
 		{errorIn(inv.AddStock(d, "mug", 1, "")), BadRequest, "request id"},
@@ -128,6 +134,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		f.Add(whole[:n])
 	}
 	f.Add(Record{State: Placed, Lines: []Line{{"mug", -2}}}.encode())
+	f.Add(Record{State: Placed, Lines: mugs, PlacedAt: 1, Version: 2, Returned: mugs, returns: []returnRequest{{1, 2}}}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		record, err := DecodeRecord(value)
 		if err != nil {

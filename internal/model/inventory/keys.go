@@ -24,7 +24,6 @@ const (
 	// In a shard.
 	rowItem      = "item/"
 	rowCart      = "cart/"
-	rowCanceled  = "canceled/"
 	rowDue       = "due/"
 	rowRepairing = "repairing/"
 	rowOwn       = "own/"
@@ -59,9 +58,6 @@ func (s Shard) key(parts ...string) []byte {
 func (s Shard) itemKey(item, row string) []byte { return s.key(rowItem, item, "/", row) }
 
 func (s Shard) cartKey(id CartID) []byte { return s.key(rowCart, id.name()) }
-
-// canceledKey marks an order that was canceled after it had been sealed.
-func (s Shard) canceledKey(id CartID) []byte { return s.key(rowCanceled + id.name()) }
 
 // dueKey sorts a shard's holds by their expiry.
 func (s Shard) dueKey(id CartID, expires kv.Timestamp) []byte {

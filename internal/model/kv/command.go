@@ -25,6 +25,9 @@ const (
 	MaxScanLimit   = 1000
 	MaxTTL         = 100 * 365 * 24 * time.Hour
 
+	// MaxInventoryOps takes the place of MaxOps in a command that is OfInventory. One step may replace every line of a cart.
+	MaxInventoryOps = 4 * MaxOps
+
 	// MaxStoredKeySize allows for what a node adds to the key of a shared table. See package sharedtable.
 	MaxStoredKeySize = MaxKeySize + 80
 
@@ -157,7 +160,7 @@ type Command struct {
 	Timeout time.Duration // How much longer the sender will wait; after that it is not begun. Zero for no limit.
 	Batch   bool          // It is batch work, which gives way to all else.
 
-	// OfInventory marks a write of the inventory protocol. A node refuses a client's other writes to an inventory's tables.
+	// OfInventory marks a step of the inventory protocol. A node refuses a client's other writes to an inventory's tables.
 	OfInventory bool
 
 	// Finishes marks a step that places or cancels a cart which has been begun. Under load it goes ahead of its range's new work.
@@ -217,9 +220,16 @@ func (c *Command) Validate() error { return c.validate(MaxKeySize) }
 // ValidateStored is Validate for a command from a node, which may have the stored keys of a shared table.
 func (c *Command) ValidateStored() error { return c.validate(MaxStoredKeySize) }
 
+func (c *Command) maxOps() int {
+	if c.OfInventory {
+		return MaxInventoryOps
+	}
+	return MaxOps
+}
+
 func (c *Command) validate(maxKeySize int) error {
-	if len(c.Ops) == 0 || len(c.Ops) > MaxOps {
-		return fmt.Errorf("a request takes 1 to %d operations, not %d", MaxOps, len(c.Ops))
+	if len(c.Ops) == 0 || len(c.Ops) > c.maxOps() {
+		return fmt.Errorf("a request takes 1 to %d operations, not %d", c.maxOps(), len(c.Ops))
 	}
 	for i := range c.Ops {
 		op := &c.Ops[i]

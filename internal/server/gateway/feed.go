@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -101,12 +102,12 @@ func itemsOfChanges(changes []client.Change) []client.Item {
 
 // sizeInResponse is at least what a batch adds to a response.
 func sizeInResponse(batch client.ChangeBatch) int {
-	const overhead, lineOverhead = 96, 24
+	const overhead, lineOverhead = 128, 24
 	size := overhead * (len(batch.Dropped) + len(batch.Changes))
 	for _, c := range batch.Changes {
 		size += len(c.Key) + len(c.Value)
 		if c.Cart != nil {
-			for _, line := range c.Cart.Lines {
+			for _, line := range slices.Concat(c.Cart.Lines, c.Cart.Returned, c.Cart.Scrapped) {
 				size += len(line.Item) + lineOverhead
 			}
 		}
@@ -137,9 +138,7 @@ func changeOf(c client.Change) *pb.Change {
 	}
 	if cart := c.Cart; cart != nil {
 		change.State, c.Expires = new(string(cart.State)), cart.Expires
-		for _, line := range cart.Lines {
-			change.Lines = append(change.Lines, &pb.Line{Item: line.Item, Quantity: line.Quantity})
-		}
+		change.Lines, change.Status = messagesOf(cart.Lines), statusOf(*cart)
 	}
 	if !c.Expires.IsZero() {
 		change.Expires = timestamppb.New(c.Expires)

@@ -42,6 +42,10 @@ const (
 	InventoryServicePlaceProcedure = "/cellstone.v1.InventoryService/Place"
 	// InventoryServiceCancelProcedure is the fully-qualified name of the InventoryService's Cancel RPC.
 	InventoryServiceCancelProcedure = "/cellstone.v1.InventoryService/Cancel"
+	// InventoryServiceReturnProcedure is the fully-qualified name of the InventoryService's Return RPC.
+	InventoryServiceReturnProcedure = "/cellstone.v1.InventoryService/Return"
+	// InventoryServiceUpdateProcedure is the fully-qualified name of the InventoryService's Update RPC.
+	InventoryServiceUpdateProcedure = "/cellstone.v1.InventoryService/Update"
 	// InventoryServiceGetCartProcedure is the fully-qualified name of the InventoryService's GetCart
 	// RPC.
 	InventoryServiceGetCartProcedure = "/cellstone.v1.InventoryService/GetCart"
@@ -65,6 +69,10 @@ type InventoryServiceClient interface {
 	Place(context.Context, *v1.PlaceRequest) (*v1.CartResponse, error)
 	// Cancel frees the units of a hold or an order. It also stops any late call with the cart's id.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error)
+	// Return takes back part of an order, once for each request id. A later cancel frees only the rest.
+	Return(context.Context, *v1.ReturnRequest) (*v1.CartResponse, error)
+	// Update replaces an order's text, or makes it final.
+	Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
 	// GetKey reads one of the keys that Place and Cancel have written for a customer.
@@ -110,6 +118,18 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		_return: connect.NewClient[v1.ReturnRequest, v1.CartResponse](
+			httpClient,
+			baseURL+InventoryServiceReturnProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("Return")),
+			connect.WithClientOptions(opts...),
+		),
+		update: connect.NewClient[v1.UpdateRequest, v1.CartResponse](
+			httpClient,
+			baseURL+InventoryServiceUpdateProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("Update")),
+			connect.WithClientOptions(opts...),
+		),
 		getCart: connect.NewClient[v1.GetCartRequest, v1.CartResponse](
 			httpClient,
 			baseURL+InventoryServiceGetCartProcedure,
@@ -143,6 +163,8 @@ type inventoryServiceClient struct {
 	hold      *connect.Client[v1.HoldRequest, v1.CartResponse]
 	place     *connect.Client[v1.PlaceRequest, v1.CartResponse]
 	cancel    *connect.Client[v1.CancelRequest, v1.CartResponse]
+	_return   *connect.Client[v1.ReturnRequest, v1.CartResponse]
+	update    *connect.Client[v1.UpdateRequest, v1.CartResponse]
 	getCart   *connect.Client[v1.GetCartRequest, v1.CartResponse]
 	getKey    *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
 	addStock  *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
@@ -179,6 +201,24 @@ func (c *inventoryServiceClient) Place(ctx context.Context, req *v1.PlaceRequest
 // Cancel calls cellstone.v1.InventoryService.Cancel.
 func (c *inventoryServiceClient) Cancel(ctx context.Context, req *v1.CancelRequest) (*v1.CartResponse, error) {
 	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Return calls cellstone.v1.InventoryService.Return.
+func (c *inventoryServiceClient) Return(ctx context.Context, req *v1.ReturnRequest) (*v1.CartResponse, error) {
+	response, err := c._return.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Update calls cellstone.v1.InventoryService.Update.
+func (c *inventoryServiceClient) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.CartResponse, error) {
+	response, err := c.update.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -231,6 +271,10 @@ type InventoryServiceHandler interface {
 	Place(context.Context, *v1.PlaceRequest) (*v1.CartResponse, error)
 	// Cancel frees the units of a hold or an order. It also stops any late call with the cart's id.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error)
+	// Return takes back part of an order, once for each request id. A later cancel frees only the rest.
+	Return(context.Context, *v1.ReturnRequest) (*v1.CartResponse, error)
+	// Update replaces an order's text, or makes it final.
+	Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
 	// GetKey reads one of the keys that Place and Cancel have written for a customer.
@@ -272,6 +316,18 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("Cancel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceReturnHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceReturnProcedure,
+		svc.Return,
+		connect.WithSchema(inventoryServiceMethods.ByName("Return")),
+		connect.WithHandlerOptions(opts...),
+	)
+	inventoryServiceUpdateHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceUpdateProcedure,
+		svc.Update,
+		connect.WithSchema(inventoryServiceMethods.ByName("Update")),
+		connect.WithHandlerOptions(opts...),
+	)
 	inventoryServiceGetCartHandler := connect.NewUnaryHandlerSimple(
 		InventoryServiceGetCartProcedure,
 		svc.GetCart,
@@ -306,6 +362,10 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServicePlaceHandler.ServeHTTP(w, r)
 		case InventoryServiceCancelProcedure:
 			inventoryServiceCancelHandler.ServeHTTP(w, r)
+		case InventoryServiceReturnProcedure:
+			inventoryServiceReturnHandler.ServeHTTP(w, r)
+		case InventoryServiceUpdateProcedure:
+			inventoryServiceUpdateHandler.ServeHTTP(w, r)
 		case InventoryServiceGetCartProcedure:
 			inventoryServiceGetCartHandler.ServeHTTP(w, r)
 		case InventoryServiceGetKeyProcedure:
@@ -337,6 +397,14 @@ func (UnimplementedInventoryServiceHandler) Place(context.Context, *v1.PlaceRequ
 
 func (UnimplementedInventoryServiceHandler) Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.Cancel is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) Return(context.Context, *v1.ReturnRequest) (*v1.CartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.Return is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.Update is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error) {

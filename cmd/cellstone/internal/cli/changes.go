@@ -179,8 +179,12 @@ func changeFields(c client.Change) fields {
 		object["expired"] = true
 	case c.Scanned:
 		object["scanned"] = true
-	case c.Cart != nil:
+	}
+	if c.Cart != nil {
 		object["state"], object["lines"] = c.Cart.State, list(c.Cart.Lines)
+		if !c.Cart.Placed.IsZero() {
+			object["status"] = statusFields(*c.Cart)
+		}
 	}
 	return object
 }

@@ -82,8 +82,8 @@ func (c *Config) Validate() error {
 		return bad(fmt.Sprintf("there can be at most %d clients", maxInFlight))
 	case c.Deadline <= 0 || c.Patience <= 0:
 		return bad("the deadline and the patience must be above zero")
-	case c.Items < deepEvery*client.MaxCartLines || c.Items > 1<<30:
-		return bad(fmt.Sprintf("the catalogue has %d to %d items", deepEvery*client.MaxCartLines, 1<<30))
+	case c.Items < fewestItems || c.Items > 1<<30:
+		return bad(fmt.Sprintf("the catalogue has %d to %d items", fewestItems, 1<<30))
 	case c.Lines < 0 || c.Lines > client.MaxCartLines:
 		return bad(fmt.Sprintf("a cart has at most %d lines", client.MaxCartLines))
 	case c.OrderSize < 0 || c.OrderSize > client.MaxOrderSize:
