@@ -29,6 +29,7 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.subtest("the command line", testCartCommands)
 	sh.subtest("a customer's keys", testCustomersKeys)
 	sh.subtest("an order changes", testAnOrderChanges)
+	sh.subtest("a catalogue", testACatalogueIsImported)
 	sh.subtest("JSON", testCartsInJSON)
 	sh.subtest("gRPC", testCartsInGRPC)
 	sh.subtest("Redis", testCartsInRedis)
@@ -95,6 +96,13 @@ func testAnOrderChanges(sh shell) {
 	sh.ok(in("stock", "get", "mug")...).has(`{"available": 8}`)
 	sh.ok(in("changes", "--after="+cursor)...).
 		has(`{"changes": [{"value": "shipped"}, {"status": {"returned": [{"quantity": 1}]}}, {"status": {"scrapped": [{"quantity": 1}]}}]}`)
+}
+
+func testACatalogueIsImported(sh shell) {
+	file := sh.fileOf("catalogue.csv", "name,sku,price", "Mug,m-1,4.50")
+	sh.run("import", file, "--key-column=id").fails(2, "bad_file").says("no column is called")
+	sh.ok("import", file, "--key-column=sku").has(`{"rows": 1}`)
+	sh.ok("get", "m-1").has(`{"value": %q}`, `{"name":"Mug","price":"4.50"}`)
 }
 
 func testCustomersKeys(sh shell) {

@@ -3,6 +3,7 @@
 package rowfile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -62,16 +63,27 @@ func (f Format) NewWriter(w io.Writer) Writer {
 	return newJSONWriter(w)
 }
 
+// A Reader is a way to read files.
+type Reader interface {
+	Read(io.Reader) iter.Seq2[Row, error]
+	Check(ctx context.Context, file io.ReaderAt, size int64) error
+}
+
 // Read yields the rows of a file, and stops after an error. A table can store each row that it yields.
 func (f Format) Read(r io.Reader) iter.Seq2[Row, error] {
 	read := readJSON
 	if f != JSONLines {
 		read = readCSV
 	}
+	return rowsOf(r, read)
+}
+
+// rowsOf yields what a function reads from the text of a file.
+func rowsOf[Row any](r io.Reader, read func(io.Reader, func(Row) bool) error) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		text := transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 		if err := read(text, func(row Row) bool { return yield(row, nil) }); err != nil {
-			yield(Row{}, err)
+			yield(*new(Row), err)
 		}
 	}
 }

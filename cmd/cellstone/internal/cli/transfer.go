@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,9 +24,9 @@ type transferRun struct {
 	app     *app
 	options func() []client.Option
 
-	format, prefix string
-	rate           int
-	ifAbsent       bool
+	format, prefix, keyColumn string
+	rate                      int
+	ifAbsent                  bool
 
 	counts transfer.Counts
 }
@@ -49,10 +50,11 @@ func (a *app) importCommand() *cobra.Command {
 		Long: `A line is {"key":"a","value":"b"}, and a CSV file has the columns key and value.
 A file is checked whole before anything is written. The standard input, which
 is -, and pipes are written as they are read. After a failure, run it again.`,
-		Example: "  cellstone import prices.csv --table prices\n  cellstone import orders.jsonl --if-absent",
+		Example: "  cellstone import prices.csv --table prices\n  cellstone import catalogue.csv --key-column sku\n  cellstone import orders.jsonl --if-absent",
 	}
 	r := &transferRun{app: a, options: optionFlags(cmd, "wait-remote")}
 	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "leave the keys that exist as they are")
+	cmd.Flags().StringVar(&r.keyColumn, "key-column", "", "take keys from the CSV column with this `name`, and store the other columns as a JSON object")
 	return r.command(cmd, r.importFile)
 }
 
@@ -121,19 +123,25 @@ func (r *transferRun) export(ctx context.Context, t transfer.Transfer, name stri
 }
 
 func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
-	source := r.app.stdin
+	source, reader := r.app.stdin, rowfile.Reader(format)
+	if r.keyColumn != "" {
+		if r.format == string(rowfile.JSONLines) || r.format == "" && strings.HasSuffix(name, ".jsonl") {
+			return badUsage("--key-column is for CSV and TSV")
+		}
+		reader = rowfile.Catalogue{KeyColumn: r.keyColumn}
+	}
 	if name != "-" {
 		file, err := os.Open(name)
 		if err != nil {
 			return badUsage("%v", err)
 		}
 		defer file.Close()
-		if err := checkRows(ctx, file, format); err != nil {
+		if err := checkRows(ctx, file, reader); err != nil {
 			return r.importFailure(err)
 		}
 		source = file
 	}
-	if err := r.withProgress(func() error { return t.Import(ctx, format.Read(source)) }); err != nil {
+	if err := r.withProgress(func() error { return t.Import(ctx, reader.Read(source)) }); err != nil {
 		return r.importFailure(err)
 	}
 	written, kept, expired := r.counts.Copied.Load(), r.counts.Kept.Load(), r.counts.Expired.Load()
@@ -148,12 +156,12 @@ func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name 
 }
 
 // checkRows reads all of a file that can be read again.
-func checkRows(ctx context.Context, file *os.File, format rowfile.Format) error {
+func checkRows(ctx context.Context, file *os.File, reader rowfile.Reader) error {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return err
 	}
-	return format.Check(ctx, file, info.Size())
+	return reader.Check(ctx, file, info.Size())
 }
 
 // importFailure says how far an import got. Once it has written a row, its exit code cannot be one that means no change.
