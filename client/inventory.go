@@ -185,6 +185,24 @@ func (inv *Inventory) AddStock(ctx context.Context, item string, by int64, opts 
 	return duplicate && given.text != "", nil
 }
 
+// ImportStock is [Inventory.AddStock] for any number of items, each with 0 or more units. It is batch work, and has no deadline but
+// its context's. Duplicate reports that an earlier call had the request ID, so this one added only what that had not.
+//
+// It is no transaction. After [ErrUnknown], repeat it within seven days, and no item is added twice. The same ID with other
+// lines is refused.
+func (inv *Inventory) ImportStock(ctx context.Context, lines []Line, requestID string) (duplicate bool, err error) {
+	d, err := inv.begin(ctx, "")
+	if err != nil {
+		return false, err
+	}
+	d.batch = true
+	d.allowLongCall()
+	if duplicate, err = d.state.protocol.ImportStock(d, plainLines(lines), requestID); err != nil {
+		return false, d.explain(err)
+	}
+	return duplicate, nil
+}
+
 // Stock counts an item's units. It asks every cell that has some, so it is not for the path of a checkout.
 func (inv *Inventory) Stock(ctx context.Context, item string) (Stock, error) {
 	d, err := inv.begin(ctx, "")

@@ -20,6 +20,7 @@ type inventoryDriver struct {
 	state    *inventoryState
 	ctx      context.Context
 	deadline time.Time
+	batch    bool // The call is batch work.
 
 	// These are for a call about a cart. See deadcell.go.
 	cart                inventory.CartID
@@ -42,7 +43,7 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 	if table == inventory.Items {
 		watched = d.state.watchHome(cmd.Ops[0].Key)
 	}
-	c, err := t.prepare(ctx, cmd.Ops, &requestOptions{waitRemote: cmd.WaitRemote, ofInventory: true, finishes: cmd.Finishes})
+	c, err := t.prepare(ctx, cmd.Ops, &requestOptions{waitRemote: cmd.WaitRemote, ofInventory: true, finishes: cmd.Finishes, batch: d.batch})
 	if err == nil {
 		err = t.wait(ctx, c, &answer)
 	}

@@ -30,6 +30,7 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.subtest("a customer's keys", testCustomersKeys)
 	sh.subtest("an order changes", testAnOrderChanges)
 	sh.subtest("a catalogue", testACatalogueIsImported)
+	sh.subtest("stock is imported", testStockIsImported)
 	sh.subtest("JSON", testCartsInJSON)
 	sh.subtest("gRPC", testCartsInGRPC)
 	sh.subtest("Redis", testCartsInRedis)
@@ -105,6 +106,22 @@ func testACatalogueIsImported(sh shell) {
 	sh.ok("get", "m-1").has(`{"value": %q}`, `{"name":"Mug","price":"4.50"}`)
 }
 
+func testStockIsImported(sh shell) {
+	importOf := func(lines ...string) reply {
+		return sh.run("stock", "import", sh.fileOf("stock.csv", lines...), "--request-id=truck")
+	}
+	importOf("item,units,price", "jar,1,2").fails(2, "bad_file").says("price")
+	importOf("item,units", "jar,1", "lid,1.5").fails(2, "bad_file").says("line 3")
+	importOf("item,units", "jar,1", "a/b,1").fails(2, "bad_file").says("line 3")
+	importOf("item,units", "jar,1", "jar,2").fails(2, "bad_request").says("twice")
+	sh.run("stock", "get", "jar").fails(2, "unknown_item")
+	importOf("units,item", "30,jar", "0,lid").exits(0).has(`{"items": 2, "duplicate": false}`)
+	importOf("item,units", "lid,0", "jar,30").exits(0).has(`{"duplicate": true}`)
+	importOf("item,units", "jar,30", "tin,1").fails(2, "request_id_reused")
+	sh.ok("cart", "place", sh.newCart(), "jar=2")
+	sh.ok("stock", "get", "jar").has(`{"available": 28}`)
+}
+
 func testCustomersKeys(sh shell) {
 	sh.ok("inventory", "create", "wide", "--shards=32", "--wait-remote")
 	in := func(args ...string) []string { return append(args, "--inventory=wide") }
@@ -149,6 +166,7 @@ func testCartsInJSON(sh shell) {
 		return reply{t: sh.t, args: []string{method, body}, exit: resp.StatusCode, stdout: string(answer)}
 	}
 	post("InventoryService/AddStock", `{"item": "pen", "by": 3}`).exits(200).has(`{"applied": true}`)
+	post("InventoryService/ImportStock", `{"lines": [{"item": "nib", "quantity": 3}], "request_id": "van"}`).has(`{"duplicate": false}`)
 	id := post("InventoryService/NewCartId", `{}`).says("west-1/").object()["id"]
 	const pens = `{"id": %q, "lines": [{"item": "pen", "quantity": %d}]}`
 	post("InventoryService/AddStock", `{"item": "pen"}`).exits(400).says("needs by")

@@ -1209,6 +1209,113 @@ func (x *AddStockResponse) GetAvailable() int64 {
 	return 0
 }
 
+type ImportStockRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// From 1 to 1,000, each with another item. A quantity of 0 creates the item.
+	Lines []*Line `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	// Required. For seven days, a repeat adds nothing twice, and one with other lines is refused. So give each part of a larger import its own.
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportStockRequest) Reset() {
+	*x = ImportStockRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStockRequest) ProtoMessage() {}
+
+func (x *ImportStockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStockRequest.ProtoReflect.Descriptor instead.
+func (*ImportStockRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ImportStockRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *ImportStockRequest) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *ImportStockRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type ImportStockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An earlier call had the request id, so this one added only what that had not.
+	Duplicate     bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportStockResponse) Reset() {
+	*x = ImportStockResponse{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStockResponse) ProtoMessage() {}
+
+func (x *ImportStockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStockResponse.ProtoReflect.Descriptor instead.
+func (*ImportStockResponse) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ImportStockResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 type GetStockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inventory     string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -1219,7 +1326,7 @@ type GetStockRequest struct {
 
 func (x *GetStockRequest) Reset() {
 	*x = GetStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1338,7 @@ func (x *GetStockRequest) String() string {
 func (*GetStockRequest) ProtoMessage() {}
 
 func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1351,7 @@ func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockRequest.ProtoReflect.Descriptor instead.
 func (*GetStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{15}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStockRequest) GetInventory() string {
@@ -1274,7 +1381,7 @@ type GetStockResponse struct {
 
 func (x *GetStockResponse) Reset() {
 	*x = GetStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1393,7 @@ func (x *GetStockResponse) String() string {
 func (*GetStockResponse) ProtoMessage() {}
 
 func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1406,7 @@ func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockResponse.ProtoReflect.Descriptor instead.
 func (*GetStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{16}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStockResponse) GetAvailable() int64 {
@@ -1452,14 +1559,21 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\tavailable\x18\x04 \x01(\x03H\x01R\tavailable\x88\x01\x01B\t\n" +
 	"\a_reasonB\f\n" +
 	"\n" +
-	"_available\"C\n" +
+	"_available\"{\n" +
+	"\x12ImportStockRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12(\n" +
+	"\x05lines\x18\x02 \x03(\v2\x12.cellstone.v1.LineR\x05lines\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"3\n" +
+	"\x13ImportStockResponse\x12\x1c\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"C\n" +
 	"\x0fGetStockRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\tR\x04item\"h\n" +
 	"\x10GetStockResponse\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x03R\tavailable\x12\x14\n" +
 	"\x05exact\x18\x02 \x01(\bR\x05exact\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\xc9\x05\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\x9d\x06\n" +
 	"\x10InventoryService\x12L\n" +
 	"\tNewCartId\x12\x1e.cellstone.v1.NewCartIdRequest\x1a\x1f.cellstone.v1.NewCartIdResponse\x12=\n" +
 	"\x04Hold\x12\x19.cellstone.v1.HoldRequest\x1a\x1a.cellstone.v1.CartResponse\x12?\n" +
@@ -1469,7 +1583,8 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x06Update\x12\x1b.cellstone.v1.UpdateRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
 	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
 	"\x06GetKey\x12\x1b.cellstone.v1.GetKeyRequest\x1a\x1c.cellstone.v1.GetKeyResponse\x12I\n" +
-	"\bAddStock\x12\x1d.cellstone.v1.AddStockRequest\x1a\x1e.cellstone.v1.AddStockResponse\x12I\n" +
+	"\bAddStock\x12\x1d.cellstone.v1.AddStockRequest\x1a\x1e.cellstone.v1.AddStockResponse\x12R\n" +
+	"\vImportStock\x12 .cellstone.v1.ImportStockRequest\x1a!.cellstone.v1.ImportStockResponse\x12I\n" +
 	"\bGetStock\x12\x1d.cellstone.v1.GetStockRequest\x1a\x1e.cellstone.v1.GetStockResponseB=Z;github.com/cellstone/cellstone/api/cellstone/v1;cellstonev1b\x06proto3"
 
 var (
@@ -1484,7 +1599,7 @@ func file_cellstone_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_cellstone_v1_inventory_proto_rawDescData
 }
 
-var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*Line)(nil),                  // 0: cellstone.v1.Line
 	(*NewCartIdRequest)(nil),      // 1: cellstone.v1.NewCartIdRequest
@@ -1501,52 +1616,57 @@ var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*OrderStatus)(nil),           // 12: cellstone.v1.OrderStatus
 	(*AddStockRequest)(nil),       // 13: cellstone.v1.AddStockRequest
 	(*AddStockResponse)(nil),      // 14: cellstone.v1.AddStockResponse
-	(*GetStockRequest)(nil),       // 15: cellstone.v1.GetStockRequest
-	(*GetStockResponse)(nil),      // 16: cellstone.v1.GetStockResponse
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*Op)(nil),                    // 18: cellstone.v1.Op
-	(*Item)(nil),                  // 19: cellstone.v1.Item
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*ImportStockRequest)(nil),    // 15: cellstone.v1.ImportStockRequest
+	(*ImportStockResponse)(nil),   // 16: cellstone.v1.ImportStockResponse
+	(*GetStockRequest)(nil),       // 17: cellstone.v1.GetStockRequest
+	(*GetStockResponse)(nil),      // 18: cellstone.v1.GetStockResponse
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*Op)(nil),                    // 20: cellstone.v1.Op
+	(*Item)(nil),                  // 21: cellstone.v1.Item
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
 }
 var file_cellstone_v1_inventory_proto_depIdxs = []int32{
 	0,  // 0: cellstone.v1.HoldRequest.lines:type_name -> cellstone.v1.Line
-	17, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
+	19, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
 	0,  // 2: cellstone.v1.PlaceRequest.lines:type_name -> cellstone.v1.Line
-	18, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
-	18, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
+	20, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
+	20, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
 	0,  // 5: cellstone.v1.ReturnRequest.lines:type_name -> cellstone.v1.Line
-	19, // 6: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
+	21, // 6: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
 	0,  // 7: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
-	20, // 8: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
+	22, // 8: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
 	12, // 9: cellstone.v1.CartResponse.status:type_name -> cellstone.v1.OrderStatus
-	20, // 10: cellstone.v1.OrderStatus.placed:type_name -> google.protobuf.Timestamp
+	22, // 10: cellstone.v1.OrderStatus.placed:type_name -> google.protobuf.Timestamp
 	0,  // 11: cellstone.v1.OrderStatus.returned:type_name -> cellstone.v1.Line
 	0,  // 12: cellstone.v1.OrderStatus.scrapped:type_name -> cellstone.v1.Line
-	1,  // 13: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
-	3,  // 14: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
-	4,  // 15: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
-	5,  // 16: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
-	6,  // 17: cellstone.v1.InventoryService.Return:input_type -> cellstone.v1.ReturnRequest
-	7,  // 18: cellstone.v1.InventoryService.Update:input_type -> cellstone.v1.UpdateRequest
-	10, // 19: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
-	8,  // 20: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
-	13, // 21: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
-	15, // 22: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
-	2,  // 23: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
-	11, // 24: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
-	11, // 25: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
-	11, // 26: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
-	11, // 27: cellstone.v1.InventoryService.Return:output_type -> cellstone.v1.CartResponse
-	11, // 28: cellstone.v1.InventoryService.Update:output_type -> cellstone.v1.CartResponse
-	11, // 29: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
-	9,  // 30: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
-	14, // 31: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
-	16, // 32: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 13: cellstone.v1.ImportStockRequest.lines:type_name -> cellstone.v1.Line
+	1,  // 14: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
+	3,  // 15: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
+	4,  // 16: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
+	5,  // 17: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
+	6,  // 18: cellstone.v1.InventoryService.Return:input_type -> cellstone.v1.ReturnRequest
+	7,  // 19: cellstone.v1.InventoryService.Update:input_type -> cellstone.v1.UpdateRequest
+	10, // 20: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
+	8,  // 21: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
+	13, // 22: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
+	15, // 23: cellstone.v1.InventoryService.ImportStock:input_type -> cellstone.v1.ImportStockRequest
+	17, // 24: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
+	2,  // 25: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
+	11, // 26: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
+	11, // 27: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
+	11, // 28: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
+	11, // 29: cellstone.v1.InventoryService.Return:output_type -> cellstone.v1.CartResponse
+	11, // 30: cellstone.v1.InventoryService.Update:output_type -> cellstone.v1.CartResponse
+	11, // 31: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
+	9,  // 32: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
+	14, // 33: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
+	16, // 34: cellstone.v1.InventoryService.ImportStock:output_type -> cellstone.v1.ImportStockResponse
+	18, // 35: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
+	25, // [25:36] is the sub-list for method output_type
+	14, // [14:25] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_inventory_proto_init() }
@@ -1571,7 +1691,7 @@ func file_cellstone_v1_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellstone_v1_inventory_proto_rawDesc), len(file_cellstone_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

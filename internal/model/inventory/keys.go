@@ -41,6 +41,10 @@ func requestKey(item, requestID string) []byte {
 	return []byte("{" + item + "}:request/" + kv.ParseRequestID(requestID).String())
 }
 
+func importKey(requestID string) []byte {
+	return []byte("{" + kv.ParseRequestID(requestID).String() + "}:import")
+}
+
 // key joins the parts of a row's name.
 func (s Shard) key(parts ...string) []byte {
 	size := len(s.Cell) + len("{/00}/")

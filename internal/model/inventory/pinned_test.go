@@ -24,7 +24,7 @@ func TestPinnedFormats(t *testing.T) {
 	golden.Sample(f, "key in the archive", id, func(id *CartID) []byte { return archiveKey(*id) }, archivedCartAt)
 	f.Linef("tables: %s %s %s", Items.Name("shop"), Carts.Name("shop"), Archive.Name("shop"))
 	for _, key := range [][]byte{
-		homeKey("hat", rowStocked), homeKey("hat", rowFree), requestKey("hat", "delivery-1"),
+		homeKey("hat", rowStocked), homeKey("hat", rowFree), requestKey("hat", "delivery-1"), importKey("delivery-1"),
 		homeKey("hat", rowGranted+shard.String()), homeKey("hat", rowReclaimed+shard.String()),
 		shard.itemKey("hat", rowReceived), shard.itemKey("hat", rowReturned), shard.dueKey(id, 255),
 		shard.key(rowRepairing, "hat"), shard.key(rowHorizon), shard.key(rowOpen), shard.key(rowSettled), shard.key(rowReplaying),

@@ -210,6 +210,17 @@ func (s inventoryService) AddStock(ctx context.Context, req *pb.AddStockRequest)
 	return &pb.AddStockResponse{Applied: true, Duplicate: duplicate}, nil
 }
 
+func (s inventoryService) ImportStock(ctx context.Context, req *pb.ImportStockRequest) (*pb.ImportStockResponse, error) {
+	if len(req.Lines) > maxImportLines {
+		return nil, invalid(errTooManyParts.Error())
+	}
+	duplicate, err := s.open(ctx, req).ImportStock(ctx, linesOf(req.Lines), req.RequestId)
+	if _, err := s.sortOut(err, true); err != nil {
+		return nil, err
+	}
+	return &pb.ImportStockResponse{Duplicate: duplicate}, nil
+}
+
 func (s inventoryService) GetStock(ctx context.Context, req *pb.GetStockRequest) (*pb.GetStockResponse, error) {
 	stock, err := s.open(ctx, req).Stock(ctx, req.Item)
 	if _, err := s.sortOut(err, false); err != nil {

@@ -229,16 +229,17 @@ var samples = map[protoreflect.Name]struct {
 	"Txn":    {`{"ops": [{"get": {"key": "other"}}, {"delete": {"key": "other"}}]}`, true},
 
 	// These are of the inventory default, and ID stands for a new cart's, and ORDER for a new order's.
-	"NewCartId": {`{}`, false},
-	"GetCart":   {`{"id": "ID"}`, false},
-	"GetStock":  {`{"item": "mug"}`, false},
-	"GetKey":    {`{"customer": "81", "cell": "east-1", "key": "k"}`, false},
-	"Hold":      {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
-	"Place":     {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
-	"Cancel":    {`{"id": "ID"}`, true},
-	"Return":    {`{"id": "ORDER", "lines": [{"item": "mug", "quantity": 1}], "request_id": "r"}`, true},
-	"Update":    {`{"id": "ORDER", "final": true}`, true},
-	"AddStock":  {`{"item": "mug", "by": 1}`, true},
+	"NewCartId":   {`{}`, false},
+	"GetCart":     {`{"id": "ID"}`, false},
+	"GetStock":    {`{"item": "mug"}`, false},
+	"GetKey":      {`{"customer": "81", "cell": "east-1", "key": "k"}`, false},
+	"Hold":        {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
+	"Place":       {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
+	"Cancel":      {`{"id": "ID"}`, true},
+	"Return":      {`{"id": "ORDER", "lines": [{"item": "mug", "quantity": 1}], "request_id": "r"}`, true},
+	"Update":      {`{"id": "ORDER", "final": true}`, true},
+	"ImportStock": {`{"lines": [{"item": "mug", "quantity": 1}], "request_id": "r"}`, true},
+	"AddStock":    {`{"item": "mug", "by": 1}`, true},
 
 	"Changes": {`{"inventory": "default"}`, false},
 }

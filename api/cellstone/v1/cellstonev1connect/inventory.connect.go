@@ -54,6 +54,9 @@ const (
 	// InventoryServiceAddStockProcedure is the fully-qualified name of the InventoryService's AddStock
 	// RPC.
 	InventoryServiceAddStockProcedure = "/cellstone.v1.InventoryService/AddStock"
+	// InventoryServiceImportStockProcedure is the fully-qualified name of the InventoryService's
+	// ImportStock RPC.
+	InventoryServiceImportStockProcedure = "/cellstone.v1.InventoryService/ImportStock"
 	// InventoryServiceGetStockProcedure is the fully-qualified name of the InventoryService's GetStock
 	// RPC.
 	InventoryServiceGetStockProcedure = "/cellstone.v1.InventoryService/GetStock"
@@ -79,6 +82,8 @@ type InventoryServiceClient interface {
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
 	AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error)
+	// ImportStock adds units of many items. It is no transaction: after an error, repeat it with the same request_id.
+	ImportStock(context.Context, *v1.ImportStockRequest) (*v1.ImportStockResponse, error)
 	// GetStock counts the units of an item that are in no cart, in the whole fleet.
 	GetStock(context.Context, *v1.GetStockRequest) (*v1.GetStockResponse, error)
 }
@@ -148,6 +153,12 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("AddStock")),
 			connect.WithClientOptions(opts...),
 		),
+		importStock: connect.NewClient[v1.ImportStockRequest, v1.ImportStockResponse](
+			httpClient,
+			baseURL+InventoryServiceImportStockProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("ImportStock")),
+			connect.WithClientOptions(opts...),
+		),
 		getStock: connect.NewClient[v1.GetStockRequest, v1.GetStockResponse](
 			httpClient,
 			baseURL+InventoryServiceGetStockProcedure,
@@ -159,16 +170,17 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 
 // inventoryServiceClient implements InventoryServiceClient.
 type inventoryServiceClient struct {
-	newCartId *connect.Client[v1.NewCartIdRequest, v1.NewCartIdResponse]
-	hold      *connect.Client[v1.HoldRequest, v1.CartResponse]
-	place     *connect.Client[v1.PlaceRequest, v1.CartResponse]
-	cancel    *connect.Client[v1.CancelRequest, v1.CartResponse]
-	_return   *connect.Client[v1.ReturnRequest, v1.CartResponse]
-	update    *connect.Client[v1.UpdateRequest, v1.CartResponse]
-	getCart   *connect.Client[v1.GetCartRequest, v1.CartResponse]
-	getKey    *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
-	addStock  *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
-	getStock  *connect.Client[v1.GetStockRequest, v1.GetStockResponse]
+	newCartId   *connect.Client[v1.NewCartIdRequest, v1.NewCartIdResponse]
+	hold        *connect.Client[v1.HoldRequest, v1.CartResponse]
+	place       *connect.Client[v1.PlaceRequest, v1.CartResponse]
+	cancel      *connect.Client[v1.CancelRequest, v1.CartResponse]
+	_return     *connect.Client[v1.ReturnRequest, v1.CartResponse]
+	update      *connect.Client[v1.UpdateRequest, v1.CartResponse]
+	getCart     *connect.Client[v1.GetCartRequest, v1.CartResponse]
+	getKey      *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
+	addStock    *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
+	importStock *connect.Client[v1.ImportStockRequest, v1.ImportStockResponse]
+	getStock    *connect.Client[v1.GetStockRequest, v1.GetStockResponse]
 }
 
 // NewCartId calls cellstone.v1.InventoryService.NewCartId.
@@ -252,6 +264,15 @@ func (c *inventoryServiceClient) AddStock(ctx context.Context, req *v1.AddStockR
 	return nil, err
 }
 
+// ImportStock calls cellstone.v1.InventoryService.ImportStock.
+func (c *inventoryServiceClient) ImportStock(ctx context.Context, req *v1.ImportStockRequest) (*v1.ImportStockResponse, error) {
+	response, err := c.importStock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStock calls cellstone.v1.InventoryService.GetStock.
 func (c *inventoryServiceClient) GetStock(ctx context.Context, req *v1.GetStockRequest) (*v1.GetStockResponse, error) {
 	response, err := c.getStock.CallUnary(ctx, connect.NewRequest(req))
@@ -281,6 +302,8 @@ type InventoryServiceHandler interface {
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
 	AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error)
+	// ImportStock adds units of many items. It is no transaction: after an error, repeat it with the same request_id.
+	ImportStock(context.Context, *v1.ImportStockRequest) (*v1.ImportStockResponse, error)
 	// GetStock counts the units of an item that are in no cart, in the whole fleet.
 	GetStock(context.Context, *v1.GetStockRequest) (*v1.GetStockResponse, error)
 }
@@ -346,6 +369,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("AddStock")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceImportStockHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceImportStockProcedure,
+		svc.ImportStock,
+		connect.WithSchema(inventoryServiceMethods.ByName("ImportStock")),
+		connect.WithHandlerOptions(opts...),
+	)
 	inventoryServiceGetStockHandler := connect.NewUnaryHandlerSimple(
 		InventoryServiceGetStockProcedure,
 		svc.GetStock,
@@ -372,6 +401,8 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServiceGetKeyHandler.ServeHTTP(w, r)
 		case InventoryServiceAddStockProcedure:
 			inventoryServiceAddStockHandler.ServeHTTP(w, r)
+		case InventoryServiceImportStockProcedure:
+			inventoryServiceImportStockHandler.ServeHTTP(w, r)
 		case InventoryServiceGetStockProcedure:
 			inventoryServiceGetStockHandler.ServeHTTP(w, r)
 		default:
@@ -417,6 +448,10 @@ func (UnimplementedInventoryServiceHandler) GetKey(context.Context, *v1.GetKeyRe
 
 func (UnimplementedInventoryServiceHandler) AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.AddStock is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) ImportStock(context.Context, *v1.ImportStockRequest) (*v1.ImportStockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.ImportStock is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) GetStock(context.Context, *v1.GetStockRequest) (*v1.GetStockResponse, error) {
