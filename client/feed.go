@@ -300,10 +300,7 @@ func (p *feedPart) page() (changefeed.Page, error) {
 	for _, item := range p.result.Items {
 		result.Items = append(result.Items, storedItem(item))
 	}
-	if p.result.More {
-		rest, after, _ := p.result.Cursor.parse() // The client has just made it.
-		result.Items = append(result.Items, kv.Item{Key: after, Value: rest.Encode()})
-	}
+	result.Items = p.result.Cursor.appendTo(result.Items)
 	if p.excerpt != nil {
 		page, ok := p.AdvanceBy(p.excerpt.Excerpt, &result)
 		if !ok {

@@ -198,3 +198,27 @@ func TestAHoldOfTheMostLinesIsReplacedWhole(t *testing.T) {
 	s.wantCart(client.CartCanceled, false)(s.Cancel(ctx, id))
 	s.wantStock("item-199", 2)
 }
+
+func TestCartsAreListedInPages(t *testing.T) {
+	s, ctx := newShop(t, map[string]int64{"mug": 100, "tea": 100}), t.Context()
+	unlisted := map[string]bool{}
+	for range 12 {
+		id := s.newID()
+		s.wantCart(client.CartPlaced, false)(s.Place(ctx, id, cartOf(1, 1), make([]byte, client.MaxOrderSize)))
+		unlisted[id] = true
+	}
+	first, err := s.ListCarts(ctx, client.CartFilter{}, "", client.MaxCartsInPage)
+	if err != nil || len(first.Carts) > 8 {
+		t.Fatalf("the first page has %d of the largest orders: %v", len(first.Carts), err)
+	}
+	s.wantError(client.ErrInvalid, "bad_request")(newShop(t, nil).ListCarts(ctx, client.CartFilter{}, first.Cursor, 1))
+	for cart, err := range s.Carts(ctx, client.CartFilter{State: client.CartPlaced}) {
+		if err != nil || !unlisted[cart.ID] {
+			t.Fatalf("the listing gave %s: %v", cart.ID, err)
+		}
+		delete(unlisted, cart.ID)
+	}
+	if len(unlisted) > 0 {
+		t.Errorf("the listing left out %v", unlisted)
+	}
+}

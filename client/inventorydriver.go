@@ -54,6 +54,7 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 	for i, item := range answer.Items {
 		result.Items[i] = storedItem(item)
 	}
+	result.Items = answer.Cursor.appendTo(result.Items)
 	if failure, failed := errors.AsType[*Error](err); failed {
 		result.Code, result.Detail = storeCodeOf(failure), failure.Message
 		if result.Code == kv.Overloaded || result.Code == kv.Forbidden {

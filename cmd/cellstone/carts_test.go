@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -29,6 +30,7 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.subtest("the command line", testCartCommands)
 	sh.subtest("a customer's keys", testCustomersKeys)
 	sh.subtest("an order changes", testAnOrderChanges)
+	sh.subtest("orders are listed", testOrdersAreListed)
 	sh.subtest("a catalogue", testACatalogueIsImported)
 	sh.subtest("stock is imported", testStockIsImported)
 	sh.subtest("JSON", testCartsInJSON)
@@ -122,6 +124,31 @@ func testStockIsImported(sh shell) {
 	sh.ok("stock", "get", "jar").has(`{"available": 28}`)
 }
 
+func testOrdersAreListed(sh shell) {
+	sh.ok("inventory", "create", "listed", "--keep=1s", "--shards=2", "--wait-remote", "--feed=1h")
+	in := func(args ...string) []string { return append(args, "--inventory=listed") }
+	sh.ok(in("cart", "list")...).has(`{"carts": []}`)
+	sh.ok(in("stock", "add", "mug", "--by=10")...)
+	archived := sh.ok(in("cart", "new", "--customer=81", "--cell=west-1")...).object()["id"].(string)
+	placed := sh.ok(in("cart", "place", archived, "mug=3", "--order==1+1")...).object()["placed"].(string)
+	tagged := len("west-1/") + 9
+	sh.insist("get", "{"+archived[:tagged]+"}"+archived[tagged:], "--table=listed:archive")
+	held := sh.ok(in("cart", "new")...).object()["id"].(string)
+	sh.ok(in("cart", "hold", held, "mug=1")...)
+
+	sh.ok(in("cart", "list", "--since=1h")...).has(`{"carts": [{}, {}]}`)
+	sh.ok(in("cart", "list", "--state=held")...).has(`{"carts": [{"id": %q, "state": "held"}]}`, held)
+	sh.ok(in("cart", "list", "--customer=81", "--since="+placed)...).has(`{"carts": [{"id": %q, "placed": %q}]}`, archived, placed)
+	sh.ok(in("cart", "list", "--until="+placed)...).has(`{"carts": []}`)
+	sh.run(in("cart", "list", "--state=lost")...).fails(2, "bad_request")
+	sh.run(in("cart", "list", "--since=2200-01-01")...).fails(2, "bad_request").says("future")
+	file := sh.fileOf("orders.csv")
+	sh.ok(in("cart", "export", file, "--state=placed")...).has(`{"carts": 1}`)
+	if text, err := os.ReadFile(file); err != nil || !strings.HasSuffix(string(text), ",[],[],'=1+1,yes\n") {
+		sh.t.Errorf("the export is %q: %v", text, err)
+	}
+}
+
 func testCustomersKeys(sh shell) {
 	sh.ok("inventory", "create", "wide", "--shards=32", "--wait-remote")
 	in := func(args ...string) []string { return append(args, "--inventory=wide") }
@@ -198,6 +225,8 @@ func testCartsInJSON(sh shell) {
 		post("InventoryService/"+method, `{"id": %q, "customer": "82"}`, id).exits(400).says("not made for")
 		post("InventoryService/"+method, `{"id": %q, "customer": ""}`, id).exits(400).says("a customer's name")
 	}
+	post("InventoryService/ListCarts", `{"customer": "81", "state": "placed"}`).says(id.(string))
+	post("InventoryService/ListCarts", `{"customer": ""}`).exits(400)
 	post("InventoryService/GetKey", `{"customer": "81", "cell": "east-1", "key": "pens"}`).has(`{"item": {"found": true, "value": "1"}}`)
 }
 

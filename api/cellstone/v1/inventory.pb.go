@@ -831,6 +831,157 @@ func (x *GetCartRequest) GetCustomer() string {
 	return ""
 }
 
+type ListCartsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// If set, only the carts in this state.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// If set, only those from since, and before until. A cart's time is that of its placing, or else of its id.
+	Since *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// If set, only those whose ids were made for this customer.
+	Customer *string `protobuf:"bytes,5,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
+	// From the last response, with the same filter. Empty for the first page.
+	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The most carts in the page, up to 1,000. Unset for 100.
+	Limit         int32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCartsRequest) Reset() {
+	*x = ListCartsRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCartsRequest) ProtoMessage() {}
+
+func (x *ListCartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCartsRequest.ProtoReflect.Descriptor instead.
+func (*ListCartsRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListCartsRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ListCartsRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *ListCartsRequest) GetCustomer() string {
+	if x != nil && x.Customer != nil {
+		return *x.Customer
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListCartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There may be none before the end.
+	Carts []*CartResponse `protobuf:"bytes,1,rep,name=carts,proto3" json:"carts,omitempty"`
+	// Empty after the last page.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCartsResponse) Reset() {
+	*x = ListCartsResponse{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCartsResponse) ProtoMessage() {}
+
+func (x *ListCartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCartsResponse.ProtoReflect.Descriptor instead.
+func (*ListCartsResponse) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListCartsResponse) GetCarts() []*CartResponse {
+	if x != nil {
+		return x.Carts
+	}
+	return nil
+}
+
+func (x *ListCartsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // A CartResponse is a cart as a call found or left it, or the reason why the call did nothing.
 type CartResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -864,7 +1015,7 @@ type CartResponse struct {
 
 func (x *CartResponse) Reset() {
 	*x = CartResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1027,7 @@ func (x *CartResponse) String() string {
 func (*CartResponse) ProtoMessage() {}
 
 func (x *CartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1040,7 @@ func (x *CartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartResponse.ProtoReflect.Descriptor instead.
 func (*CartResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{11}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CartResponse) GetId() string {
@@ -1007,7 +1158,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1170,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1183,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{12}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OrderStatus) GetPlaced() *timestamppb.Timestamp {
@@ -1084,7 +1235,7 @@ type AddStockRequest struct {
 
 func (x *AddStockRequest) Reset() {
 	*x = AddStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1247,7 @@ func (x *AddStockRequest) String() string {
 func (*AddStockRequest) ProtoMessage() {}
 
 func (x *AddStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1260,7 @@ func (x *AddStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStockRequest.ProtoReflect.Descriptor instead.
 func (*AddStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{13}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddStockRequest) GetInventory() string {
@@ -1153,7 +1304,7 @@ type AddStockResponse struct {
 
 func (x *AddStockResponse) Reset() {
 	*x = AddStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[14]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1316,7 @@ func (x *AddStockResponse) String() string {
 func (*AddStockResponse) ProtoMessage() {}
 
 func (x *AddStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[14]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1329,7 @@ func (x *AddStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStockResponse.ProtoReflect.Descriptor instead.
 func (*AddStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{14}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddStockResponse) GetApplied() bool {
@@ -1222,7 +1373,7 @@ type ImportStockRequest struct {
 
 func (x *ImportStockRequest) Reset() {
 	*x = ImportStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1385,7 @@ func (x *ImportStockRequest) String() string {
 func (*ImportStockRequest) ProtoMessage() {}
 
 func (x *ImportStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1398,7 @@ func (x *ImportStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStockRequest.ProtoReflect.Descriptor instead.
 func (*ImportStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{15}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportStockRequest) GetInventory() string {
@@ -1281,7 +1432,7 @@ type ImportStockResponse struct {
 
 func (x *ImportStockResponse) Reset() {
 	*x = ImportStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1444,7 @@ func (x *ImportStockResponse) String() string {
 func (*ImportStockResponse) ProtoMessage() {}
 
 func (x *ImportStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1457,7 @@ func (x *ImportStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStockResponse.ProtoReflect.Descriptor instead.
 func (*ImportStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{16}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportStockResponse) GetDuplicate() bool {
@@ -1326,7 +1477,7 @@ type GetStockRequest struct {
 
 func (x *GetStockRequest) Reset() {
 	*x = GetStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1489,7 @@ func (x *GetStockRequest) String() string {
 func (*GetStockRequest) ProtoMessage() {}
 
 func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1502,7 @@ func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockRequest.ProtoReflect.Descriptor instead.
 func (*GetStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{17}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStockRequest) GetInventory() string {
@@ -1381,7 +1532,7 @@ type GetStockResponse struct {
 
 func (x *GetStockResponse) Reset() {
 	*x = GetStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1544,7 @@ func (x *GetStockResponse) String() string {
 func (*GetStockResponse) ProtoMessage() {}
 
 func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1557,7 @@ func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockResponse.ProtoReflect.Descriptor instead.
 func (*GetStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{18}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStockResponse) GetAvailable() int64 {
@@ -1512,7 +1663,19 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
 	"\bcustomer\x18\x03 \x01(\tH\x00R\bcustomer\x88\x01\x01B\v\n" +
-	"\t_customer\"\xbe\x04\n" +
+	"\t_customer\"\x86\x02\n" +
+	"\x10ListCartsRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1f\n" +
+	"\bcustomer\x18\x05 \x01(\tH\x00R\bcustomer\x88\x01\x01\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\a \x01(\x05R\x05limitB\v\n" +
+	"\t_customer\"]\n" +
+	"\x11ListCartsResponse\x120\n" +
+	"\x05carts\x18\x01 \x03(\v2\x1a.cellstone.v1.CartResponseR\x05carts\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xbe\x04\n" +
 	"\fCartResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x14\n" +
@@ -1573,7 +1736,7 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x10GetStockResponse\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x03R\tavailable\x12\x14\n" +
 	"\x05exact\x18\x02 \x01(\bR\x05exact\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\x9d\x06\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\xeb\x06\n" +
 	"\x10InventoryService\x12L\n" +
 	"\tNewCartId\x12\x1e.cellstone.v1.NewCartIdRequest\x1a\x1f.cellstone.v1.NewCartIdResponse\x12=\n" +
 	"\x04Hold\x12\x19.cellstone.v1.HoldRequest\x1a\x1a.cellstone.v1.CartResponse\x12?\n" +
@@ -1581,7 +1744,8 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\x06Cancel\x12\x1b.cellstone.v1.CancelRequest\x1a\x1a.cellstone.v1.CartResponse\x12A\n" +
 	"\x06Return\x12\x1b.cellstone.v1.ReturnRequest\x1a\x1a.cellstone.v1.CartResponse\x12A\n" +
 	"\x06Update\x12\x1b.cellstone.v1.UpdateRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
-	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
+	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12L\n" +
+	"\tListCarts\x12\x1e.cellstone.v1.ListCartsRequest\x1a\x1f.cellstone.v1.ListCartsResponse\x12C\n" +
 	"\x06GetKey\x12\x1b.cellstone.v1.GetKeyRequest\x1a\x1c.cellstone.v1.GetKeyResponse\x12I\n" +
 	"\bAddStock\x12\x1d.cellstone.v1.AddStockRequest\x1a\x1e.cellstone.v1.AddStockResponse\x12R\n" +
 	"\vImportStock\x12 .cellstone.v1.ImportStockRequest\x1a!.cellstone.v1.ImportStockResponse\x12I\n" +
@@ -1599,7 +1763,7 @@ func file_cellstone_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_cellstone_v1_inventory_proto_rawDescData
 }
 
-var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*Line)(nil),                  // 0: cellstone.v1.Line
 	(*NewCartIdRequest)(nil),      // 1: cellstone.v1.NewCartIdRequest
@@ -1612,61 +1776,68 @@ var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*GetKeyRequest)(nil),         // 8: cellstone.v1.GetKeyRequest
 	(*GetKeyResponse)(nil),        // 9: cellstone.v1.GetKeyResponse
 	(*GetCartRequest)(nil),        // 10: cellstone.v1.GetCartRequest
-	(*CartResponse)(nil),          // 11: cellstone.v1.CartResponse
-	(*OrderStatus)(nil),           // 12: cellstone.v1.OrderStatus
-	(*AddStockRequest)(nil),       // 13: cellstone.v1.AddStockRequest
-	(*AddStockResponse)(nil),      // 14: cellstone.v1.AddStockResponse
-	(*ImportStockRequest)(nil),    // 15: cellstone.v1.ImportStockRequest
-	(*ImportStockResponse)(nil),   // 16: cellstone.v1.ImportStockResponse
-	(*GetStockRequest)(nil),       // 17: cellstone.v1.GetStockRequest
-	(*GetStockResponse)(nil),      // 18: cellstone.v1.GetStockResponse
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
-	(*Op)(nil),                    // 20: cellstone.v1.Op
-	(*Item)(nil),                  // 21: cellstone.v1.Item
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*ListCartsRequest)(nil),      // 11: cellstone.v1.ListCartsRequest
+	(*ListCartsResponse)(nil),     // 12: cellstone.v1.ListCartsResponse
+	(*CartResponse)(nil),          // 13: cellstone.v1.CartResponse
+	(*OrderStatus)(nil),           // 14: cellstone.v1.OrderStatus
+	(*AddStockRequest)(nil),       // 15: cellstone.v1.AddStockRequest
+	(*AddStockResponse)(nil),      // 16: cellstone.v1.AddStockResponse
+	(*ImportStockRequest)(nil),    // 17: cellstone.v1.ImportStockRequest
+	(*ImportStockResponse)(nil),   // 18: cellstone.v1.ImportStockResponse
+	(*GetStockRequest)(nil),       // 19: cellstone.v1.GetStockRequest
+	(*GetStockResponse)(nil),      // 20: cellstone.v1.GetStockResponse
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*Op)(nil),                    // 22: cellstone.v1.Op
+	(*Item)(nil),                  // 23: cellstone.v1.Item
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
 }
 var file_cellstone_v1_inventory_proto_depIdxs = []int32{
 	0,  // 0: cellstone.v1.HoldRequest.lines:type_name -> cellstone.v1.Line
-	19, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
+	21, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
 	0,  // 2: cellstone.v1.PlaceRequest.lines:type_name -> cellstone.v1.Line
-	20, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
-	20, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
+	22, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
+	22, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
 	0,  // 5: cellstone.v1.ReturnRequest.lines:type_name -> cellstone.v1.Line
-	21, // 6: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
-	0,  // 7: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
-	22, // 8: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
-	12, // 9: cellstone.v1.CartResponse.status:type_name -> cellstone.v1.OrderStatus
-	22, // 10: cellstone.v1.OrderStatus.placed:type_name -> google.protobuf.Timestamp
-	0,  // 11: cellstone.v1.OrderStatus.returned:type_name -> cellstone.v1.Line
-	0,  // 12: cellstone.v1.OrderStatus.scrapped:type_name -> cellstone.v1.Line
-	0,  // 13: cellstone.v1.ImportStockRequest.lines:type_name -> cellstone.v1.Line
-	1,  // 14: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
-	3,  // 15: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
-	4,  // 16: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
-	5,  // 17: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
-	6,  // 18: cellstone.v1.InventoryService.Return:input_type -> cellstone.v1.ReturnRequest
-	7,  // 19: cellstone.v1.InventoryService.Update:input_type -> cellstone.v1.UpdateRequest
-	10, // 20: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
-	8,  // 21: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
-	13, // 22: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
-	15, // 23: cellstone.v1.InventoryService.ImportStock:input_type -> cellstone.v1.ImportStockRequest
-	17, // 24: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
-	2,  // 25: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
-	11, // 26: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
-	11, // 27: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
-	11, // 28: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
-	11, // 29: cellstone.v1.InventoryService.Return:output_type -> cellstone.v1.CartResponse
-	11, // 30: cellstone.v1.InventoryService.Update:output_type -> cellstone.v1.CartResponse
-	11, // 31: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
-	9,  // 32: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
-	14, // 33: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
-	16, // 34: cellstone.v1.InventoryService.ImportStock:output_type -> cellstone.v1.ImportStockResponse
-	18, // 35: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
-	25, // [25:36] is the sub-list for method output_type
-	14, // [14:25] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 6: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
+	24, // 7: cellstone.v1.ListCartsRequest.since:type_name -> google.protobuf.Timestamp
+	24, // 8: cellstone.v1.ListCartsRequest.until:type_name -> google.protobuf.Timestamp
+	13, // 9: cellstone.v1.ListCartsResponse.carts:type_name -> cellstone.v1.CartResponse
+	0,  // 10: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
+	24, // 11: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
+	14, // 12: cellstone.v1.CartResponse.status:type_name -> cellstone.v1.OrderStatus
+	24, // 13: cellstone.v1.OrderStatus.placed:type_name -> google.protobuf.Timestamp
+	0,  // 14: cellstone.v1.OrderStatus.returned:type_name -> cellstone.v1.Line
+	0,  // 15: cellstone.v1.OrderStatus.scrapped:type_name -> cellstone.v1.Line
+	0,  // 16: cellstone.v1.ImportStockRequest.lines:type_name -> cellstone.v1.Line
+	1,  // 17: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
+	3,  // 18: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
+	4,  // 19: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
+	5,  // 20: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
+	6,  // 21: cellstone.v1.InventoryService.Return:input_type -> cellstone.v1.ReturnRequest
+	7,  // 22: cellstone.v1.InventoryService.Update:input_type -> cellstone.v1.UpdateRequest
+	10, // 23: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
+	11, // 24: cellstone.v1.InventoryService.ListCarts:input_type -> cellstone.v1.ListCartsRequest
+	8,  // 25: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
+	15, // 26: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
+	17, // 27: cellstone.v1.InventoryService.ImportStock:input_type -> cellstone.v1.ImportStockRequest
+	19, // 28: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
+	2,  // 29: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
+	13, // 30: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
+	13, // 31: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
+	13, // 32: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
+	13, // 33: cellstone.v1.InventoryService.Return:output_type -> cellstone.v1.CartResponse
+	13, // 34: cellstone.v1.InventoryService.Update:output_type -> cellstone.v1.CartResponse
+	13, // 35: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
+	12, // 36: cellstone.v1.InventoryService.ListCarts:output_type -> cellstone.v1.ListCartsResponse
+	9,  // 37: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
+	16, // 38: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
+	18, // 39: cellstone.v1.InventoryService.ImportStock:output_type -> cellstone.v1.ImportStockResponse
+	20, // 40: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_inventory_proto_init() }
@@ -1684,14 +1855,15 @@ func file_cellstone_v1_inventory_proto_init() {
 	file_cellstone_v1_inventory_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[13].OneofWrappers = []any{}
-	file_cellstone_v1_inventory_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellstone_v1_inventory_proto_rawDesc), len(file_cellstone_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

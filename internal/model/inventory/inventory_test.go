@@ -29,6 +29,10 @@ func (noStore) Wall() kv.Timestamp { return testID.Born }
 func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 	inv, d := New(func() Layout { return testLayout }), noStore{}
 	place := func(lines ...Line) error { return errorIn(inv.Place(d, testID, lines, nil, false)) }
+	list := func(filter Filter, cursor string, limit int) error {
+		_, _, err := inv.List(d, filter, cursor, limit)
+		return err
+	}
 	var tooMany []Line
 	for i := range MaxLines + 1 {
 		tooMany = append(tooMany, Line{fmt.Sprint("item ", i), 1})
@@ -71,6 +75,12 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		{errorIn(inv.ImportStock(d, nil, "r")), BadRequest, "needs an item"},
 		{errorIn(inv.ImportStock(d, []Line{{"mug", 1}, {"cap", 1}, {"mug", 1}}, "r")), BadRequest, `"mug" twice`},
 		{errorIn(inv.ImportStock(d, []Line{{"cap", 1}, {"mug", -1}}, "r")), BadRequest, "only adds"},
+		{list(Filter{}, "", 0), BadRequest, "1 to 1000 carts"},
+		{list(Filter{}, "AAAAAAAAAAAA", 1), BadRequest, "the cursor"},
+		{list(Filter{State: Placed}, new(listCursor).encode(Filter{}), 1), BadRequest, "another filter"},
+		{list(Filter{Since: testID.Born.Add(time.Hour)}, "", 1), BadRequest, "in the future"},
+		{list(Filter{Since: 2, Until: 1}, "", 1), BadRequest, "must be later"},
+		{list(Filter{Customer: new("")}, "", 1), BadRequest, "a customer's name"},
 		{errorIn(inv.Stock(d, "{mug}")), BadRequest, "no braces"},
 		{errorIn(inv.AddStock(d, "mug", 1, "")), BadRequest, "request id"},
 		{errorIn(inv.AddStock(d, "mug", math.MinInt64, "r")), Overflow, "at most"},

@@ -48,6 +48,16 @@ func (s State) String() string {
 	return [...]string{"absent", "held", "placed", "canceled", "expired"}[s]
 }
 
+// ParseState is the inverse of String, for a cart that exists.
+func ParseState(name string) (State, error) {
+	for s := Held; s <= Expired; s++ {
+		if s.String() == name {
+			return s, nil
+		}
+	}
+	return 0, failf(BadRequest, "a cart is held, placed, canceled or expired, and not %.40q", name)
+}
+
 // A Record is the row of a cart.
 type Record struct {
 	State   State

@@ -111,6 +111,29 @@ func (s inventoryService) GetCart(ctx context.Context, req *pb.GetCartRequest) (
 	return s.answer(ctx, req.Id, false, cart, err)
 }
 
+func (s inventoryService) ListCarts(ctx context.Context, req *pb.ListCartsRequest) (*pb.ListCartsResponse, error) {
+	const defaultLimit = 100
+	filter := client.CartFilter{State: client.CartState(req.State)}
+	if req.Since != nil {
+		filter.Since = req.Since.AsTime()
+	}
+	if req.Until != nil {
+		filter.Until = req.Until.AsTime()
+	}
+	page, err := s.open(ctx, req).CustomerOrShop(req.Customer).ListCarts(ctx, filter, req.Cursor, int(cmp.Or(req.Limit, defaultLimit)))
+	if _, err := s.sortOut(err, false); err != nil {
+		return nil, err
+	}
+	resp, charged := &pb.ListCartsResponse{Cursor: page.Cursor}, []client.Item{{Key: page.Cursor}}
+	for _, cart := range page.Carts {
+		resp.Carts, charged = append(resp.Carts, cartResponseOf(cart)), append(charged, itemsOfCart(cart)...)
+	}
+	if !memoryOf(ctx).takeForReply(charged) {
+		return nil, errNoRoom
+	}
+	return resp, nil
+}
+
 func (s inventoryService) GetKey(ctx context.Context, req *pb.GetKeyRequest) (*pb.GetKeyResponse, error) {
 	t := new(translator)
 	key := t.either("key", req.Key, req.KeyBytes)

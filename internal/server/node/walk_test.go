@@ -231,6 +231,7 @@ var samples = map[protoreflect.Name]struct {
 	// These are of the inventory default, and ID stands for a new cart's, and ORDER for a new order's.
 	"NewCartId":   {`{}`, false},
 	"GetCart":     {`{"id": "ID"}`, false},
+	"ListCarts":   {`{}`, false},
 	"GetStock":    {`{"item": "mug"}`, false},
 	"GetKey":      {`{"customer": "81", "cell": "east-1", "key": "k"}`, false},
 	"Hold":        {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},

@@ -2,7 +2,6 @@ package rowfile
 
 import (
 	"bufio"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"slices"
@@ -24,32 +23,14 @@ var columnNames = [columnCount]string{"key", "value", "expires", "escaped"}
 // escapedMark is in the column "escaped" of a row that has an escaped field.
 const escapedMark = "yes"
 
-type csvWriter struct{ records *csv.Writer }
+type csvWriter struct{ *ColumnWriter }
 
-func newCSVWriter(w io.Writer, separator rune) csvWriter {
-	records := csv.NewWriter(bufio.NewWriterSize(w, 64<<10))
-	records.Comma = separator
-	_ = records.Write(columnNames[:]) // It is only buffered.
-	return csvWriter{records}
+func newCSVWriter(w io.Writer, f Format) csvWriter {
+	return csvWriter{f.NewColumnWriter(w, columnNames[:escapedColumn]...)}
 }
 
 func (w csvWriter) Write(row Row) error {
-	record := [columnCount]string{row.Key, string(row.Value), row.expiry()}
-	awkward := ""
-	if w.records.Comma == '\t' {
-		awkward = awkwardBesideTabs
-	}
-	for _, column := range []int{keyColumn, valueColumn} {
-		if needsEscape(record[column], awkward) {
-			record[column], record[escapedColumn] = escape(record[column], awkward), escapedMark
-		}
-	}
-	return w.records.Write(record[:])
-}
-
-func (w csvWriter) Flush() error {
-	w.records.Flush()
-	return w.records.Error()
+	return w.ColumnWriter.Write(row.Key, string(row.Value), row.expiry())
 }
 
 func readCSV(r io.Reader, yield func(Row) bool) error {

@@ -54,11 +54,8 @@ type Writer interface {
 
 // NewWriter returns a Writer of the format.
 func (f Format) NewWriter(w io.Writer) Writer {
-	switch f {
-	case CSV:
-		return newCSVWriter(w, ',')
-	case TSV:
-		return newCSVWriter(w, '\t')
+	if f == CSV || f == TSV {
+		return newCSVWriter(w, f)
 	}
 	return newJSONWriter(w)
 }

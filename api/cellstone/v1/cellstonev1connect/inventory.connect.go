@@ -49,6 +49,9 @@ const (
 	// InventoryServiceGetCartProcedure is the fully-qualified name of the InventoryService's GetCart
 	// RPC.
 	InventoryServiceGetCartProcedure = "/cellstone.v1.InventoryService/GetCart"
+	// InventoryServiceListCartsProcedure is the fully-qualified name of the InventoryService's
+	// ListCarts RPC.
+	InventoryServiceListCartsProcedure = "/cellstone.v1.InventoryService/ListCarts"
 	// InventoryServiceGetKeyProcedure is the fully-qualified name of the InventoryService's GetKey RPC.
 	InventoryServiceGetKeyProcedure = "/cellstone.v1.InventoryService/GetKey"
 	// InventoryServiceAddStockProcedure is the fully-qualified name of the InventoryService's AddStock
@@ -78,6 +81,8 @@ type InventoryServiceClient interface {
 	Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
+	// ListCarts returns a page of carts, archived ones included. Each that exists throughout is listed once, in no promised order.
+	ListCarts(context.Context, *v1.ListCartsRequest) (*v1.ListCartsResponse, error)
 	// GetKey reads one of the keys that Place and Cancel have written for a customer.
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
@@ -141,6 +146,12 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("GetCart")),
 			connect.WithClientOptions(opts...),
 		),
+		listCarts: connect.NewClient[v1.ListCartsRequest, v1.ListCartsResponse](
+			httpClient,
+			baseURL+InventoryServiceListCartsProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("ListCarts")),
+			connect.WithClientOptions(opts...),
+		),
 		getKey: connect.NewClient[v1.GetKeyRequest, v1.GetKeyResponse](
 			httpClient,
 			baseURL+InventoryServiceGetKeyProcedure,
@@ -177,6 +188,7 @@ type inventoryServiceClient struct {
 	_return     *connect.Client[v1.ReturnRequest, v1.CartResponse]
 	update      *connect.Client[v1.UpdateRequest, v1.CartResponse]
 	getCart     *connect.Client[v1.GetCartRequest, v1.CartResponse]
+	listCarts   *connect.Client[v1.ListCartsRequest, v1.ListCartsResponse]
 	getKey      *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
 	addStock    *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
 	importStock *connect.Client[v1.ImportStockRequest, v1.ImportStockResponse]
@@ -246,6 +258,15 @@ func (c *inventoryServiceClient) GetCart(ctx context.Context, req *v1.GetCartReq
 	return nil, err
 }
 
+// ListCarts calls cellstone.v1.InventoryService.ListCarts.
+func (c *inventoryServiceClient) ListCarts(ctx context.Context, req *v1.ListCartsRequest) (*v1.ListCartsResponse, error) {
+	response, err := c.listCarts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetKey calls cellstone.v1.InventoryService.GetKey.
 func (c *inventoryServiceClient) GetKey(ctx context.Context, req *v1.GetKeyRequest) (*v1.GetKeyResponse, error) {
 	response, err := c.getKey.CallUnary(ctx, connect.NewRequest(req))
@@ -298,6 +319,8 @@ type InventoryServiceHandler interface {
 	Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
+	// ListCarts returns a page of carts, archived ones included. Each that exists throughout is listed once, in no promised order.
+	ListCarts(context.Context, *v1.ListCartsRequest) (*v1.ListCartsResponse, error)
 	// GetKey reads one of the keys that Place and Cancel have written for a customer.
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
@@ -357,6 +380,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("GetCart")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceListCartsHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceListCartsProcedure,
+		svc.ListCarts,
+		connect.WithSchema(inventoryServiceMethods.ByName("ListCarts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	inventoryServiceGetKeyHandler := connect.NewUnaryHandlerSimple(
 		InventoryServiceGetKeyProcedure,
 		svc.GetKey,
@@ -397,6 +426,8 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServiceUpdateHandler.ServeHTTP(w, r)
 		case InventoryServiceGetCartProcedure:
 			inventoryServiceGetCartHandler.ServeHTTP(w, r)
+		case InventoryServiceListCartsProcedure:
+			inventoryServiceListCartsHandler.ServeHTTP(w, r)
 		case InventoryServiceGetKeyProcedure:
 			inventoryServiceGetKeyHandler.ServeHTTP(w, r)
 		case InventoryServiceAddStockProcedure:
@@ -440,6 +471,10 @@ func (UnimplementedInventoryServiceHandler) Update(context.Context, *v1.UpdateRe
 
 func (UnimplementedInventoryServiceHandler) GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.GetCart is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) ListCarts(context.Context, *v1.ListCartsRequest) (*v1.ListCartsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.ListCarts is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error) {

@@ -17,9 +17,9 @@ import (
 )
 
 func (a *app) cartCommand() *cobra.Command {
-	return noun("cart", "Hold, place, change and read carts",
+	return noun("cart", "Hold, place, change, read and list carts",
 		a.cartNewCommand(), a.cartHoldCommand(), a.cartPlaceCommand(), a.cartCancelCommand(), a.cartReturnCommand(), a.cartUpdateCommand(),
-		a.cartGetCommand(), a.cartKeyCommand())
+		a.cartGetCommand(), a.cartListCommand(), a.cartExportCommand(), a.cartKeyCommand())
 }
 
 // onInventory completes a command that works on one inventory. Its action, such as "place cart", is for errors.
@@ -168,7 +168,7 @@ func cartFields(cart client.Cart) fields {
 	object := fields{"id": cart.ID, "state": cart.State, "lines": list(cart.Lines)}
 	setText(object, "order", cart.Order)
 	if !cart.Expires.IsZero() {
-		object["expires"] = cart.Expires.UTC().Format(time.RFC3339Nano)
+		object["expires"] = timeText(cart.Expires)
 	}
 	if !cart.Placed.IsZero() {
 		maps.Copy(object, statusFields(cart))
@@ -179,7 +179,7 @@ func cartFields(cart client.Cart) fields {
 // statusFields are those of a cart that has been placed.
 func statusFields(cart client.Cart) fields {
 	return fields{
-		"placed": cart.Placed.UTC().Format(time.RFC3339Nano), "version": cart.Version, "final": cart.Final,
+		"placed": timeText(cart.Placed), "version": cart.Version, "final": cart.Final,
 		"returned": list(cart.Returned), "scrapped": list(cart.Scrapped),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -59,13 +60,13 @@ is -, and pipes are written as they are read. After a failure, run it again.`,
 }
 
 func (r *transferRun) command(cmd *cobra.Command, run func(context.Context, transfer.Transfer, string, rowfile.Format) error) *cobra.Command {
-	cmd.Flags().StringVar(&r.format, "format", "", "the file's `kind`, jsonl, csv or tsv (default: what its name ends in, or jsonl)")
+	formatOf := formatFlag(cmd, &r.format)
 	cmd.Flags().IntVar(&r.rate, "rate", 250_000, "the most `rows` in a second")
 	return r.app.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
-		format := cmp.Or(rowfile.Format(r.format), rowfile.FormatOf(args[0]))
+		format, err := formatOf(args[0])
 		switch {
-		case !format.IsValid():
-			return badUsage("--format is jsonl, csv or tsv, and not %q", format)
+		case err != nil:
+			return err
 		case r.rate < 1:
 			return badUsage("--rate must be above zero")
 		}
@@ -97,29 +98,49 @@ func (r *transferRun) withProgress(work func() error) error {
 }
 
 func (r *transferRun) export(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
-	write := func(out *checkedWriter) error {
-		if err := r.withProgress(func() error { return t.Export(ctx, r.prefix, format.NewWriter(out)) }); err != nil {
+	return r.app.exportTo(name, "row", func(out io.Writer) (int64, error) {
+		err := r.withProgress(func() error { return t.Export(ctx, r.prefix, format.NewWriter(out)) })
+		return r.counts.Copied.Load(), err
+	})
+}
+
+// exportTo gives write the standard output, or a file that takes the name only once it is whole. Write counts what it has written.
+func (a *app) exportTo(name, thing string, write func(io.Writer) (int64, error)) error {
+	var written int64
+	writeWhole := func(out *checkedWriter) (err error) {
+		if written, err = write(out); err != nil {
 			return err
 		}
 		return out.Sync()
 	}
-	if name == "-" || r.app.stdout.isFile(name) {
-		r.app.printed = true // The rows are all of the output, so a failure must add no object to them.
-		return write(r.app.stdout)
+	if name == "-" || a.stdout.isFile(name) {
+		a.printed = true // The rows are all of the output, so a failure must add no object to them.
+		return writeWhole(a.stdout)
 	}
 	file, err := outfile.Create(name, 0o600)
 	if err != nil {
 		return badUsage("%v", err)
 	}
 	defer file.Close()
-	if err := write(&checkedWriter{to: file.File}); err != nil {
+	if err := writeWhole(&checkedWriter{to: file.File}); err != nil {
 		return err
 	}
 	if err := file.Commit(); err != nil {
 		return fail(exitOutput, codeOutputFailed, "%v", err)
 	}
-	rows := r.counts.Copied.Load()
-	return r.app.say(fields{"file": name, "rows": rows}, "Exported %s to %s.", count(rows, "row"), name)
+	return a.say(fields{"file": name, thing + "s": written}, "Exported %s to %s.", count(written, thing), name)
+}
+
+// formatFlag declares the flag, and returns a function that gives the format of a file.
+func formatFlag(cmd *cobra.Command, given *string) func(name string) (rowfile.Format, error) {
+	cmd.Flags().StringVar(given, "format", "", "the file's `kind`, jsonl, csv or tsv (default: what its name ends in, or jsonl)")
+	return func(name string) (rowfile.Format, error) {
+		format := cmp.Or(rowfile.Format(*given), rowfile.FormatOf(name))
+		if !format.IsValid() {
+			return "", badUsage("--format is jsonl, csv or tsv, and not %q", format)
+		}
+		return format, nil
+	}
 }
 
 func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
