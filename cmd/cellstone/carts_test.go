@@ -147,6 +147,10 @@ func testOrdersAreListed(sh shell) {
 	if text, err := os.ReadFile(file); err != nil || !strings.HasSuffix(string(text), ",[],[],'=1+1,yes\n") {
 		sh.t.Errorf("the export is %q: %v", text, err)
 	}
+
+	cursor := sh.ok(in("changes", "--scan-first")...).has(`{"changes": [{"scanned": true}, {"scanned": true}]}`).says(archived).object()["cursor"].(string)
+	sh.ok(in("cart", "cancel", archived)...)
+	sh.ok(in("changes", "--scan-first", "--after="+cursor)...).has(`{"changes": [{"key": %q, "state": "canceled", "value": "=1+1"}]}`, archived)
 }
 
 func testCustomersKeys(sh shell) {

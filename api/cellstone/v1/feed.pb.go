@@ -30,7 +30,7 @@ type ChangesRequest struct {
 	Inventory string `protobuf:"bytes,2,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// From the last response. If it is empty, the feed starts now.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// With no cursor: list the table's rows before their changes, with no gap between the two.
+	// With no cursor: list the table's rows, or the inventory's carts, before their changes, with no gap between the two.
 	ScanFirst bool `protobuf:"varint,4,opt,name=scan_first,json=scanFirst,proto3" json:"scan_first,omitempty"`
 	// How long to wait if nothing has changed, up to 30 s. If unset, the call does not wait.
 	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`

@@ -43,7 +43,7 @@ func (a *app) changesCommand() *cobra.Command {
 	flags.StringVar(&r.after, "after", "", "go on from this `cursor`")
 	flags.StringVar(&r.cursorFile, "cursor-file", "", "go on from the cursor in this `file`, if it exists, and store the next one there")
 	flags.BoolVarP(&r.follow, "follow", "f", false, "wait for more changes, until interrupted")
-	flags.BoolVar(&r.scanFirst, "scan-first", false, "if there is no cursor, list the table's rows first")
+	flags.BoolVar(&r.scanFirst, "scan-first", false, "if there is no cursor, list the table's rows or the inventory's carts first")
 	flags.StringVar(&r.shareOfAll, "share", "", "list only one share of the tags, such as `0/4` for the first of four")
 	cmd.MarkFlagsMutuallyExclusive("table", "inventory")
 	cmd.MarkFlagsMutuallyExclusive("after", "cursor-file")
