@@ -194,7 +194,7 @@ func (c *Core) fillView(now time.Time, v *placement.View) {
 			node.Room = r.StatusReport.Use.Room()
 			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, partsInTheWay[n.ID], c.formerVotersInTheWay(&r.StatusReport))
 			node.WrongClock = r.StatusReport.WrongClock
-			node.Sick = r.StatusReport.Sick != ""
+			node.Sick, node.MayRelapse = r.StatusReport.Sick != "", c.health.mayRelapse(now, n.ID)
 		}
 		if p := c.health.pulses[n.ID]; p != nil {
 			node.Restarting, node.Failing = p.restarts.looping(), p.restarts.failing(c.policy)

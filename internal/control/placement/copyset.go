@@ -182,7 +182,12 @@ func splitPoint(rng *Range, total, voters int) keyspace.Position {
 
 // gatherLeaders gives all the ranges of a quiet copyset to one voter. It prefers one that leads in few other copysets, and
 // then the one that needs the fewest hand-overs.
+//
+// That only saves some CPU, and each hand-over restarts the range's streams and keepers. So it waits while a sickness may undo it.
 func (r *round) gatherLeaders(set *copyset, led, loads map[cell.NodeID]int) {
+	if slices.ContainsFunc(set.voters, func(id cell.NodeID) bool { return r.node(id).MayRelapse }) {
+		return
+	}
 	total := 0
 	for _, rng := range set.ranges {
 		if rng.Age < r.policy.SteadyAfter || !r.calm(rng) {

@@ -65,6 +65,9 @@ type Node struct {
 	// Sick keeps the node from leading too. It gets replicas for a repair, or for a table that cannot do without it.
 	Sick bool
 
+	// MayRelapse says that it has lately fallen sick or been cured.
+	MayRelapse bool
+
 	// Restarting says that the node's last few processes each ended soon after they began. It is given nothing.
 	// Once that has gone on for DeadAfter it is Failing too, and its replicas are rebuilt elsewhere.
 	Restarting, Failing bool
