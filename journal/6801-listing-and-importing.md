@@ -38,6 +38,11 @@ Three cells of three nodes, 70 ms apart, on one machine of 32 cores. Checkout is
 | Carts a second beside the import | 4,991 | 4,892 | 4,557 |
 | An export of 60,000 carts, none twice, in carts a second | 34,000 | 28,000 | 20,000 |
 
+With no import running, the servers took 17.7, 17.6 and 16.8 s of CPU for that checkout, against 17.6, 14.4 and 16.0 s before orders could change. The ranges overlap, but that does not rule out a cost of a tenth.
+
+One run of real processes killed a cell of a durable inventory and failed it over, while 40 callers placed, returned, updated and canceled 5,013 orders, with `--keep 3s`.
+None of 47 listings repeated an order, left one out or showed an old version. A feed that began with a scan ended with every last version, and the stock was exact.
+
 ## What remains
 
 - **Beside an import, checkout's p99 rises by half, and the target is 10%.** The import's pace is fixed. That of a table's import follows the delay of its writes, which here is mostly the wait for a standby.
