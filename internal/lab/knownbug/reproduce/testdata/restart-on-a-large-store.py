@@ -19,7 +19,6 @@ from lib.scene import PROGRAM, Json, NoScene, Verdict, cleanups, judge
 
 KEYS = 4_200_000
 CALM_SECONDS = 20
-ALLOWED_ERRORS = 1000
 
 
 class Load:
@@ -88,7 +87,7 @@ def scene() -> Verdict:
         time.sleep(25)
     errors = [errors for _, errors in seconds_of(load)[CALM_SECONDS:]]
     seen = f"At {rate} writes/s, callers saw {sum(errors)} errors through three restarts. By the second, they were {errors}."
-    return sum(errors) > ALLOWED_ERRORS, seen
+    return any(errors), seen
 
 
 judge(scene)
