@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Cell is where some of the callers are.
@@ -21,8 +22,10 @@ type Cell struct {
 // Config shapes a run.
 type Config struct {
 	Inventory string // It must exist. Each run adds items of its own.
-	Durable   bool   // It is, so a failover may drop its last holds.
 	Cells     []Cell
+
+	// Failovers returns the fleet's records of those. It is nil unless the inventory is durable, so that one may drop its last holds.
+	Failovers func(context.Context) ([]adminapi.FailoverRecord, error)
 
 	Rate     float64 // Carts a second, in all.
 	Callers  int     // If it is not zero, so many place the same number of carts as fast as they are answered.

@@ -32,7 +32,6 @@ type sale struct {
 	clients     []*client.Client    // One for each cell.
 	inventories []*client.Inventory // Of those clients.
 	began       time.Time
-	homes       []string // The cells that are home to shards after the sale. It is nil unless the inventory is Durable.
 
 	mu       sync.Mutex
 	findings []string
