@@ -16,6 +16,8 @@ type failover struct {
 	history.Promotion
 	Begin, End history.Time
 	restored   bool // The copy that goes on was restored from old disks, so it may lack writes that it had confirmed.
+	partial    bool // A command allowed it to leave spans behind.
+	endsWhole  bool // The last status that had it called it whole.
 }
 
 // cutOff returns the earliest of its streams' cut-offs.
@@ -95,6 +97,13 @@ func (c *checker) failovers() (all []*failover) {
 		f.restored = slices.ContainsFunc(f.Streams, func(s history.Stream) bool { return c.setbackOf(s.Standby, f.cutOff(), f.End) != nil })
 		all = append(all, f)
 	}
+	for _, s := range c.Statuses {
+		for _, f := range all {
+			if i := slices.IndexFunc(s.Failovers, func(p history.Promotion) bool { return p.ID == f.ID }); i >= 0 {
+				f.endsWhole = s.Failovers[i].Whole
+			}
+		}
+	}
 	return all
 }
 
@@ -114,7 +123,7 @@ func (c *checker) findCommand(f *failover) (allowed time.Duration) {
 				f.Begin, allowed = n.Begin, 0
 			}
 			limit, _ := time.ParseDuration(strings.Fields(rest)[0])
-			allowed = max(allowed, limit)
+			allowed, f.partial = max(allowed, limit), f.partial || strings.Contains(rest, "--partial")
 		}
 	}
 	return allowed
