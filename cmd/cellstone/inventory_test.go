@@ -87,6 +87,7 @@ func TestARestoredInventoryIsDurableAgain(t *testing.T) {
 
 	sh = newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
 	sh.ok("backup", "restore", dir)
+	sh.ok("inventory", "list").has(`{"inventories": [{"name": "default", "wait_remote": true}]}`)
 	sh.ok("inventory", "alter", "default", "--wait-remote") // It returns once every shard has the setting.
 	after := place("mug=2")
 	sh.ok("dev", "kill", "east-1")
