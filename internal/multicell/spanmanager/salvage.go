@@ -107,7 +107,9 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 		w.bounds.First = max(w.bounds.First, cursor.From)
 	}
 	if w.Table == cursor.Table && cursor.Home != 0 {
-		page, err = salvageDeletes(t, w, cursor)
+		if page, err = salvageDeletes(t, w, cursor); err == nil && fleet.IsSystem(w.Table) {
+			page, err = e.sweptJobs(t, w, page, cursor.AllowUncertain)
+		}
 		if page.Next == nil && len(retiredParts) > 1 {
 			page.Next = &fleet.SalvageCursor{Table: retiredParts[1].Table, From: retiredParts[1].bounds.First}
 		}
@@ -145,7 +147,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 		}
 		mayBeSwept := keptUpTo == 0
 		page = fleet.SalvagePage{Jobs: jobs, Uncertain: len(jobs) > 0 && (mayBeSwept || !compared)}
-		compares, lacks = compared, false // Only a job that has ended is ever deleted.
+		compares, lacks = compared, mayBeSwept // A whole failover has kept every stop.
 	}
 	switch {
 	case len(answer.Place) > 0:
