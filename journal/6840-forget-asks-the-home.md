@@ -1,8 +1,8 @@
 # `--forget` asks the home, and `whole` can be withdrawn
 
-- Tests: `TestStoryAnOldHomeIsNotFreedUntilTheNewOneHasShownThatItIsOpen`, `TestANewHomeWaitsForItsTailUntilItIsAdopted`, `TestStoryASalvageThatMayListASweptJobIsUncertain`
+- Tests: `TestStoryAnOldHomeIsNotFreedUntilTheNewOneHasShownThatItIsOpen`, `TestANewHomeWaitsForItsTailUntilItIsAdopted`, and the stories of swept jobs in `jobsalvage_test.go`
 
-[6720](6720-keepers-by-default.md) and [6711](6711-two-corners-of-a-restore.md) left one loss and two wrong answers.
+[6720](6720-keepers-by-default.md) and [6711](6711-two-corners-of-a-restore.md) left one loss and three wrong answers.
 
 ## The last copy of a write was freed
 
@@ -36,7 +36,17 @@ The event log has each event once, so it gets a second, `not_whole`. The simulat
 
 After a failover that was not whole, a job that the new home had swept was listed, and the list was not `uncertain`. The manual says to submit such a job again. Nothing can tell it from a lost one, so the list is now marked.
 
+## A lost stop was not listed
+
+A kept copy that had stopped a job, and swept it, had no row to list, while the fleet ran the job again. 6711 left that, because a missing row cannot show whether the job was stopped, had finished, or never arrived.
+But a key in the same doubt is listed as `maybe_deleted`, and the same comparison now serves jobs. It lists as `swept` each that has not ended in the home, and was submitted before the copy's last change. A whole failover needs none.
+
+## An inventory that is made plain
+
+[6712](6712-a-shard-is-made-plain-without-its-standby.md#what-remains) left a case that is now an assumption. Only the directory and the home store the change. If one is restored and the other destroyed, the rest see exactly what they would
+after a power cut with no change, and P29 requires the shard to open then. The home could wait for a second cell to store the change, but the change exists to sell when no second cell answers. A bounded wait would only delay the same faults.
+
 ## What remains
 
 - A home that is restored after it has answered loses writes that the freed copy had. Only marks or its standby then show that, as for any home.
-- The two corners of [6711](6711-two-corners-of-a-restore.md#what-remains) and [6712](6712-a-shard-is-made-plain-without-its-standby.md#what-remains) that need two copies to be restored or destroyed.
+- A copy with a gap can list as `swept` a job that it never had. The list is `uncertain`.
