@@ -92,9 +92,14 @@ func TestARestoredInventoryIsDurableAgain(t *testing.T) {
 	after := place("mug=2")
 	sh.ok("dev", "kill", "east-1")
 	sh.insist("cell", "failover", "east-1", "--max-loss=1h")
-	sh.insist("stock", "get", "mug").has(`{"available": 97}`)
-	sh.insist("cart", "cancel", before)
-	sh.ok("cart", "get", after).has(`{"state": "placed"}`)
+	sh.eventually("the shard has reopened", func() bool {
+		count := sh.run("stock", "get", "mug")
+		return count.exit == 0 && count.object()["exact"] == true
+	})
+	sh.ok("stock", "get", "mug").has(`{"available": 97}`)
+	for _, id := range []string{before, after} {
+		sh.ok("cart", "get", id).has(`{"state": "placed"}`)
+	}
 }
 
 func TestBenchOfCarts(t *testing.T) {
