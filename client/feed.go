@@ -48,6 +48,10 @@ type FeedOptions struct {
 	// ScanFirst lists the table's rows, or the inventory's carts, before their changes, with no gap between the two. It is ignored if there is a cursor.
 	ScanFirst bool
 
+	// Since starts the feed at a time in the past, by the fleet's clocks. If the feed does not reach back so far, the error is
+	// ErrCursorTooOld. It is ignored if there is a cursor.
+	Since time.Time
+
 	// Shares divides the table's tags into so many equal parts, and Share picks one, from 0. A cursor serves any share that
 	// lies within its own, so share 1 of 2 can go on as shares 2 and 3 of 4.
 	Share, Shares int
@@ -66,7 +70,7 @@ func (o FeedOptions) cursor() (changefeed.Cursor, error) {
 		segment.Last = startOf(o.Share+1) - 1
 	}
 	if o.After == "" {
-		return changefeed.Start(segment, o.ScanFirst), nil
+		return o.start(segment)
 	}
 	mark, text := cutTableMark(string(o.After))
 	if mark == (tableMark{}) {
@@ -81,6 +85,18 @@ func (o FeedOptions) cursor() (changefeed.Cursor, error) {
 		return nil, fmt.Errorf("the cursor is from another share than %d of %d", o.Share, o.Shares)
 	}
 	return cursor, nil
+}
+
+func (o FeedOptions) start(segment kv.Segment) (changefeed.Cursor, error) {
+	switch {
+	case o.Since.IsZero():
+		return changefeed.Start(segment, o.ScanFirst), nil
+	case o.ScanFirst:
+		return nil, errors.New("a feed starts with a scan or from a time, not both")
+	case time.Until(o.Since) > kv.TimeTolerance:
+		return nil, fmt.Errorf("a feed cannot start at %s, which is in the future", o.Since.Format(time.RFC3339))
+	}
+	return changefeed.StartAt(segment, max(0, kv.TimestampOf(o.Since))), nil
 }
 
 // A Feed delivers every committed change of a table, in order for each key. It is not safe for concurrent use, and needs no

@@ -35,8 +35,10 @@ type ChangesRequest struct {
 	// How long to wait if nothing has changed, up to 30 s. If unset, the call does not wait.
 	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Divide the table's tags into so many shares, and read only one, numbered from 0.
-	Share         int32 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
-	Shares        int32 `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
+	Share  int32 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
+	Shares int32 `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
+	// With no cursor: start at this time in the past. The call fails with cursor_too_old if the feed does not reach back so far.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *ChangesRequest) GetShares() int32 {
 		return x.Shares
 	}
 	return 0
+}
+
+func (x *ChangesRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
 }
 
 type ChangesResponse struct {
@@ -421,7 +430,7 @@ var File_cellstone_v1_feed_proto protoreflect.FileDescriptor
 
 const file_cellstone_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x17cellstone/v1/feed.proto\x12\fcellstone.v1\x1a\x1ccellstone/v1/inventory.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd8\x01\n" +
+	"\x17cellstone/v1/feed.proto\x12\fcellstone.v1\x1a\x1ccellstone/v1/inventory.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x02\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tinventory\x18\x02 \x01(\tR\tinventory\x12\x16\n" +
@@ -430,7 +439,8 @@ const file_cellstone_v1_feed_proto_rawDesc = "" +
 	"scan_first\x18\x04 \x01(\bR\tscanFirst\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
 	"\x05share\x18\x06 \x01(\x05R\x05share\x12\x16\n" +
-	"\x06shares\x18\a \x01(\x05R\x06shares\"\xa5\x01\n" +
+	"\x06shares\x18\a \x01(\x05R\x06shares\x120\n" +
+	"\x05since\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xa5\x01\n" +
 	"\x0fChangesResponse\x126\n" +
 	"\adropped\x18\x01 \x03(\v2\x1c.cellstone.v1.DroppedChangesR\adropped\x12.\n" +
 	"\achanges\x18\x02 \x03(\v2\x14.cellstone.v1.ChangeR\achanges\x12\x16\n" +
@@ -493,18 +503,19 @@ var file_cellstone_v1_feed_proto_goTypes = []any{
 }
 var file_cellstone_v1_feed_proto_depIdxs = []int32{
 	4, // 0: cellstone.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
-	3, // 1: cellstone.v1.ChangesResponse.dropped:type_name -> cellstone.v1.DroppedChanges
-	2, // 2: cellstone.v1.ChangesResponse.changes:type_name -> cellstone.v1.Change
-	5, // 3: cellstone.v1.Change.expires:type_name -> google.protobuf.Timestamp
-	6, // 4: cellstone.v1.Change.lines:type_name -> cellstone.v1.Line
-	7, // 5: cellstone.v1.Change.status:type_name -> cellstone.v1.OrderStatus
-	0, // 6: cellstone.v1.FeedService.Changes:input_type -> cellstone.v1.ChangesRequest
-	1, // 7: cellstone.v1.FeedService.Changes:output_type -> cellstone.v1.ChangesResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 1: cellstone.v1.ChangesRequest.since:type_name -> google.protobuf.Timestamp
+	3, // 2: cellstone.v1.ChangesResponse.dropped:type_name -> cellstone.v1.DroppedChanges
+	2, // 3: cellstone.v1.ChangesResponse.changes:type_name -> cellstone.v1.Change
+	5, // 4: cellstone.v1.Change.expires:type_name -> google.protobuf.Timestamp
+	6, // 5: cellstone.v1.Change.lines:type_name -> cellstone.v1.Line
+	7, // 6: cellstone.v1.Change.status:type_name -> cellstone.v1.OrderStatus
+	0, // 7: cellstone.v1.FeedService.Changes:input_type -> cellstone.v1.ChangesRequest
+	1, // 8: cellstone.v1.FeedService.Changes:output_type -> cellstone.v1.ChangesResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_feed_proto_init() }

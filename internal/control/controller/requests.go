@@ -7,7 +7,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -88,7 +87,7 @@ func (c *Core) layOut(now time.Time, spec adminapi.TableSpec) (*cell.Delta, erro
 	table := cell.Table{
 		ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas,
 		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells,
-		Feed: spec.FeedAfter(changefeed.Settings{}, kv.TimestampOf(now)),
+		Feed: spec.FirstFeed(kv.TimestampOf(now)),
 	}
 	ranges, err := placement.Layout(c.view(now), c.policy, table, c.lastRangeID()+1)
 	return c.addTable(now, table, ranges, err)

@@ -28,3 +28,14 @@ func CartOfChange(key, value []byte) (id CartID, record Record, changed bool, er
 	record, err = DecodeRecord(value)
 	return id, record, !record.Sealed, err
 }
+
+// IsDerived reports whether a key of the table of carts is one that a repair works out from the carts. The feed leaves those
+// out, since every sale writes some and a restore ends with a repair.
+func IsDerived(key []byte) bool {
+	_, row := rowOf(key)
+	if !bytes.HasPrefix(row, []byte(rowItem)) {
+		return bytes.HasPrefix(row, []byte(rowDue))
+	}
+	counter := string(row[bytes.LastIndexByte(row, '/')+1:])
+	return counter == rowFree || counter == rowReceived || counter == rowReturned
+}

@@ -20,6 +20,7 @@ const (
 	NeedKnown  Need = "known"  // Any client or task. The listener checks its rights to each table.
 	NeedLook   Need = "look"   // Any client, for what holds no user's data: status, metrics, events.
 	NeedJobs   Need = "jobs"
+	NeedBackup Need = "backup" // It reads every table.
 	NeedAdmin  Need = "admin"
 	NeedJoin   Need = "join" // A join token, or a node that renews its certificate.
 	NeedNode   Need = "node" // Another node.

@@ -38,6 +38,8 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 		return nil, t.err
 	case wait < 0 || wait > maxFeedWait:
 		return nil, invalid("the wait is between 0 and " + maxFeedWait.String())
+	case req.Since != nil && !req.Since.IsValid():
+		return nil, invalid("since is not a valid time")
 	case req.Table != "" && req.Inventory != "":
 		return nil, invalid("set table or inventory, not both")
 	}
@@ -47,9 +49,11 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 		open = s.client.Inventory(req.Inventory).Changes
 	}
 	var resp *pb.ChangesResponse
-	feed, err := open(ctx, client.FeedOptions{
-		After: client.FeedCursor(req.Cursor), ScanFirst: req.ScanFirst, Share: int(req.Share), Shares: int(req.Shares),
-	})
+	options := client.FeedOptions{After: client.FeedCursor(req.Cursor), ScanFirst: req.ScanFirst, Share: int(req.Share), Shares: int(req.Shares)}
+	if req.Since != nil {
+		options.Since = req.Since.AsTime()
+	}
+	feed, err := open(ctx, options)
 	if err == nil {
 		resp, err = gatherChanges(ctx, feed, time.Now().Add(wait))
 	}

@@ -89,7 +89,8 @@ func (c *secureCell) callers() map[string]caller {
 		"read all":        {token: c.token("read-all", 0, "read:*"), meets: looks, reads: true},
 		"write":           {token: c.token("write", 0, "write:default"), meets: looks, reads: true, write: true},
 		"jobs":            {token: c.token("jobs", 0, "jobs"), meets: append(looks, adminapi.NeedJobs)},
-		"admin":           {token: c.admin, meets: append(looks, adminapi.NeedJobs, adminapi.NeedAdmin), reads: true, write: true},
+		"backup":          {token: c.token("backup", 0, "backup"), meets: append(looks, adminapi.NeedBackup)},
+		"admin":           {token: c.admin, meets: append(looks, adminapi.NeedJobs, adminapi.NeedBackup, adminapi.NeedAdmin), reads: true, write: true},
 	}
 }
 

@@ -130,6 +130,22 @@ func TestTheFeedHasTheWritesOfEachPartOfATransaction(t *testing.T) {
 	}
 }
 
+// A restore cuts the feed at the end of a grain.
+func TestTheVersionsOfATransactionAreInOneGrain(t *testing.T) {
+	r := newFeedRig(t)
+	again := put("{t}a", "2")
+	again.Separate = true
+	for lead := range kv.Version(6) {
+		cmd := command(put("{t}a", "1"), put("{t}b", "1"), again)
+		cmd.Seen = changefeed.EndOfGrain(r.state.Meta.Clock+10) - lead
+		r.batch(cmd)
+		changes, err := r.changes()
+		if r.must(err); changefeed.EndOfGrain(changes[0].Version) != changefeed.EndOfGrain(changes[1].Version) {
+			t.Errorf("one part of a transaction has the versions %d and %d", changes[0].Version, changes[1].Version)
+		}
+	}
+}
+
 func TestAnExpiryIsInTheFeedWhetherTheSweepOrAWriteFindsIt(t *testing.T) {
 	r := newFeedRig(t)
 	for _, key := range []string{"swept", "replaced"} {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -29,21 +28,6 @@ func cartFilterFlags(cmd *cobra.Command) func(context.Context, *client.Inventory
 	carts := customerFlag(cmd, "only those of the customer with this `name`")
 	return func(ctx context.Context, inv *client.Inventory) iter.Seq2[client.Cart, error] {
 		return carts(inv).Carts(ctx, filter)
-	}
-}
-
-func setMoment(moment *time.Time) func(string) error {
-	return func(text string) (err error) {
-		if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
-			*moment = time.Now().Add(-ago)
-			return nil
-		}
-		for _, layout := range []string{time.RFC3339, time.DateOnly} {
-			if *moment, err = time.Parse(layout, text); err == nil {
-				return nil
-			}
-		}
-		return errors.New("give a time such as 2030-01-02T15:04:05Z or 2030-01-02, or a duration such as 24h")
 	}
 }
 
