@@ -41,6 +41,8 @@ type FeedCursor string
 
 var errForeignFeedCursor = fmt.Errorf("%w, which is another table's, or a dropped one's", ErrCursorTooOld)
 
+var errScanAndTime = errors.New("a feed starts with a scan or from a time, not both")
+
 // FeedOptions say where a [Feed] starts. By default that is now, for the whole table.
 type FeedOptions struct {
 	After FeedCursor
@@ -92,7 +94,7 @@ func (o FeedOptions) start(segment kv.Segment) (changefeed.Cursor, error) {
 	case o.Since.IsZero():
 		return changefeed.Start(segment, o.ScanFirst), nil
 	case o.ScanFirst:
-		return nil, errors.New("a feed starts with a scan or from a time, not both")
+		return nil, errScanAndTime
 	case time.Until(o.Since) > kv.TimeTolerance:
 		return nil, fmt.Errorf("a feed cannot start at %s, which is in the future", o.Since.Format(time.RFC3339))
 	}
@@ -170,6 +172,9 @@ func (inv *Inventory) Changes(ctx context.Context, options FeedOptions) (*Feed, 
 	changes, listing, scans := strings.Cut(string(options.After), cartScanMark)
 	if scans && changes == "" {
 		return nil, invalid(changefeed.ErrBadCursor)
+	}
+	if options.After == "" && options.ScanFirst && !options.Since.IsZero() {
+		return nil, invalid(errScanAndTime)
 	}
 	scans = scans || options.After == "" && options.ScanFirst
 	options.After, options.ScanFirst = FeedCursor(changes), false

@@ -47,6 +47,7 @@ var families = []family{
 	{"changefeed.beginning", "A feed's steps", false},
 	{"changefeed.goesOn", "A feed's verdicts", false},
 	{"changefeed.noScan", "A feed's scan", false},
+	{"changefeed.flagCartsOnly", "A feed's settings", true},
 	{"loan.granted", "A loan's stage", false},
 	{"stream.shipmentIsPage", "A shipment in a stream's segment", true},
 	{"stream.beginsBatch", "A row of a keeper's log", true},

@@ -181,6 +181,8 @@ func TestAnInventoryIsRestoredBesideItselfAsItWasBeforeABadRelease(t *testing.T)
 	archived := place(2)
 	sh.eventually("both orders are in the archive", func() bool { return len(sh.ok("scan", "", "--all", "--table=default:archive").list("items")) == 2 })
 	recent := place(3)
+	sh.insist("cart", "return", archived, "mug=1", "--request-id=unwanted")
+	sh.insist("cart", "return", recent, "mug=1", "--request-id=broken", "--no-restock")
 	before := pause()
 	for _, id := range []string{inBase, archived, recent} {
 		sh.insist("cart", "cancel", id)
@@ -195,10 +197,10 @@ func TestAnInventoryIsRestoredBesideItselfAsItWasBeforeABadRelease(t *testing.T)
 		sh.ok("cart", "get", id).has(`{"state": "canceled"}`)
 	}
 	sh.run("cart", "get", later, "--inventory=before").exits(1)
-	sh.ok("stock", "get", "mug", "--inventory=before").has(`{"available": 9}`)
+	sh.ok("stock", "get", "mug", "--inventory=before").has(`{"available": 10}`)
 	sh.ok("inventory", "check", "before")
 	sh.ok("backup", "restore", dir, "--inventory=default", "--as=last")
-	sh.ok("stock", "get", "mug", "--inventory=last").has(`{"available": 111}`)
+	sh.ok("stock", "get", "mug", "--inventory=last").has(`{"available": 110}`)
 	sh.run("backup", "restore", dir, "--inventory=default").fails(3, "table_not_empty")
 	sh.run("backup", "restore", dir, "--inventory=none", "--as=never").fails(1, "unknown_inventory")
 }
@@ -281,8 +283,9 @@ func TestMomentsInABucketAreWhatClientsSawThroughKillsAndAFailover(t *testing.T)
 	doomed.end(syscall.SIGKILL)
 	s3.meddle.Store(nil)
 
-	// east-1's stream stalls, so that a backup has writes which the failover then drops.
+	// east-1's streams stall, so that a backup has writes which the failover then drops.
 	sh.ok("dev", "cut", "east-1", "--from", "west-1")
+	sh.ok("dev", "cut", "east-1", "--from", "north-1")
 	backUp().has(`{"incremental": true}`)
 	sh.ok("dev", "kill", "east-1")
 	sh.insist("cell", "failover", "east-1", "--max-loss=10m")
