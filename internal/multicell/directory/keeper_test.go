@@ -178,6 +178,26 @@ func TestAnOldKeeperStaysUntilTheStandbyHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestAKeeperSharesTheStandbysCellWhileTheOnlyThirdCellIsLost(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	k.current.cfg.Pace.KeepBesideStandby = true
+	k.keeper.down = true
+	k.run(5 * time.Second)
+	if _, err := k.failOver(k.keeper, false); err != nil {
+		t.Fatal(err)
+	}
+	k.run(time.Minute)
+	k.expectKeepers(k.standby.name, "")
+	for _, s := range (ledger{Map: k.stored}).spans(ofTable(keptTable.Name)) {
+		if got := describeSpan(s); got.Standby == "" || got.Keeper != got.Standby {
+			t.Errorf("got %+v", got)
+		}
+	}
+	k.mend()
+	k.run(time.Minute)
+	k.checkKeepers()
+}
+
 func TestAKeeperThatDoesNotWorkIsDismissedForAWhile(t *testing.T) {
 	k := newKeptSpan(t, 3)
 	k.keeper.logsFull = true
