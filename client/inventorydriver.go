@@ -57,6 +57,9 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 	result.Items = answer.Cursor.appendTo(result.Items)
 	if failure, failed := errors.AsType[*Error](err); failed {
 		result.Code, result.Detail = storeCodeOf(failure), failure.Message
+		if failure.Code == codeCanceled && d.ctx.Err() == nil {
+			result.Detail = d.whyEnded(table)
+		}
 		if result.Code == kv.Overloaded || result.Code == kv.Forbidden {
 			d.refusal.Store(failure)
 		}

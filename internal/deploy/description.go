@@ -70,6 +70,18 @@ func Addrs(cells ...Cell) (addrs []string) {
 	return addrs
 }
 
+// Seeds returns the addresses to give a client: three of the first cell, which is where its carts go, and one of each other cell.
+// So a client can still start when any one machine, cell or region is lost.
+func Seeds(cells []Cell) []string {
+	addrs := Addrs(cells[0])[:replicas]
+	for _, c := range cells[1:] {
+		if !c.isDirectory() {
+			addrs = append(addrs, c.Nodes[0].Addr)
+		}
+	}
+	return addrs
+}
+
 // Plan checks a description, and returns its cells in order of name, followed by the directory.
 func (d Description) Plan() (cells []Cell, err error) {
 	switch _, reserved := d.Cells[fleet.DirectoryCell]; {

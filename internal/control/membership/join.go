@@ -109,7 +109,7 @@ func (m *Member) start(n cell.Node, found *cell.Map) error {
 
 // join makes one attempt to get a map that has this node in it.
 func (m *Member) join(ctx context.Context, waited time.Duration) error {
-	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone cell init`")
+	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone fleet up` or `cellstone cell init`")
 	members, otherVersion := m.findMembers(ctx)
 	if otherVersion {
 		reason = notYet("a node at a join address runs another version. " + adminapi.UpgradeAdvice)

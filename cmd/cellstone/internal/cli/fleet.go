@@ -132,7 +132,7 @@ func (a *app) startFleet(ctx context.Context, cells []deploy.Cell, folder *deplo
 	if err != nil {
 		return afterChange("some cells may be founded, and this is safe to repeat", err)
 	}
-	addrs := strings.Join(a.addrs[:defaultReplicas], ",")
+	addrs := strings.Join(deploy.Seeds(cells), ",")
 	return a.say(fields{"verdict": status.Verdict, "cells": len(status.Cells), "nodes": status.Live(), "addr": addrs, "token": a.token},
 		"%s\n  export CELLSTONE_ADDR=%s\n  export CELLSTONE_TOKEN=%s", status.Verdict, addrs, a.token)
 }

@@ -87,6 +87,11 @@ func nodeFlags(cfg *node.Config, logging *logSettings, processes *processSetting
 	cfg.AddFlags(settings)
 	logging.addFlags(settings)
 	processes.addFlags(settings)
+	settings.VisitAll(func(flag *pflag.Flag) {
+		if flag.DefValue == "0 B" { // The usage gives the real default, and pflag leaves out only a zero that it knows.
+			flag.DefValue = "0"
+		}
+	})
 	return settings
 }
 
