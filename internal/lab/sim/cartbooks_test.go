@@ -283,7 +283,7 @@ func (g *globe) listRows(table inventory.Table) iter.Seq2[kv.Item, error] {
 				continue
 			}
 			for _, row := range g.dump(span, span.Home) {
-				if !yield(kv.Item{Found: true, Key: row.Key, Value: row.Row.Value}, nil) {
+				if !kv.IsFeedKey(row.Position, row.Key) && !yield(kv.Item{Found: true, Key: row.Key, Value: row.Row.Value}, nil) {
 					return
 				}
 			}
