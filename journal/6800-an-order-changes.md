@@ -38,8 +38,18 @@ A cart is now due for the archive by its id's date alone. Otherwise each changed
 To replace a hold of 100 lines with 100 others, while receiving their units, takes 414 operations, and a command had 128. Two transactions would break the promise that a failed hold leaves the earlier one.
 So the protocol's own commands may have 512. Their limits in bytes are the same.
 
+## What the seeds of whole fleets found
+
+Of 100 plain seeds and 100 durable ones, with returns among their calls, three failed. None showed a lost order or a wrong count, though each ended before its books were checked.
+
+| Seed | Cause |
+| --- | --- |
+| `TestCartSeeds` 64 | The directory was restored to before a cell joined, and the test's callers forgot that cell with it. It is the kind of seed 69 in [6320](6320-durable-inventories.md). |
+| `TestCartSeeds` 42, and `TestDurableCartSeeds` 77 | A shard had a lossless adoption with an unread keeper's log, moved, and then asked for a repair. The guess, untested, is that the log's verdict is only in the memory of the shard's old leader. |
+
 ## What remains
 
+- Those seeds are not mended, and have no marked test. Later changes gave seed 77 another schedule, which passes.
 - Redis has no commands for a return or an update, and a return cannot change a customer's keys.
 - The outside checker and the drills send neither.
 - A changed order is archived again with three commands of its own. The rate at which that keeps up was not measured.
