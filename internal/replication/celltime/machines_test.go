@@ -14,7 +14,7 @@ func TestTheNodesOfOneMachineHaveOneVote(t *testing.T) {
 	}
 	n.run(2 * time.Second)
 	for _, each := range n.nodes[2:] {
-		each.skew = time.Minute
+		each.skew = time.Second // A longer step would be held off whoever voted for it.
 	}
 	n.run(10 * time.Second)
 	n.expect(0, 5*ms)
