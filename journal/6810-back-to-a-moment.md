@@ -41,6 +41,19 @@ A load never replaces a key, and its fences and samples rely on that. So the com
 | Record only carts, and never apply the archive's deletes | A week of orders would come back into one range. |
 | **Record all but the rows that a repair works out, and give items and archive feeds too** | Chosen. A plain sale records what it did before. Archiving writes each cart twice. |
 
+## Measured
+
+One run on two cores of a busy machine, with a cell of three nodes, 500,000 rows of 100 bytes, and a folder:
+
+| | Seconds | Size |
+| --- | --- | --- |
+| A full backup | 2.9 | 52.7 MiB |
+| An increment of 5,000 changes | 0.69 | 516 KiB |
+| An increment of none, which is the wait for the cut | 0.68 | 0 |
+| A restore of a moment between them | 5.4 | |
+
+The story passes 100 seeds. It fails if notices are ignored, and its sibling does if a copy with dropped rows is not refused. My first two tests of the millisecond passed without the fix, because their versions never came near its end.
+
 ## What remains
 
 - An increment's size grows with a day's own request ids. The records have no clock by which to leave out the older ones.
@@ -49,3 +62,4 @@ A load never replaces a key, and its fences and samples rely on that. So the com
 - Changes pass through the command, 256 KiB for each round trip and log. There is no merging of old increments, and every command reads all the manifests.
 - A restore that is killed leaves its temporary folder.
 - The cost to checkout of the feeds of items and archive, and of a running increment, is not measured.
+- The simulation reads moments from the files, and only of one table, with no disk that goes back. Loading them, and inventories, are tested with real processes alone. No test fails an inventory over between two backups.

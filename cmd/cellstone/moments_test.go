@@ -253,7 +253,8 @@ func TestMomentsInABucketAreWhatClientsSawThroughKillsAndAFailover(t *testing.T)
 	sh := smallFleet(t, "--cells=3").withEnv(s3.env()...)
 	sh.ok("table", "alter", "default", "--feed=1h")
 	stop := sh.startMomentWriters(sh.table("default"))
-	create := []string{"backup", "create", "s3://backups/shop", "--incremental"}
+	token := sh.ok("token", "create", "nightly", "--role=backup").field("token")
+	create := []string{"backup", "create", "s3://backups/shop", "--incremental", "--token=" + token}
 	var cuts []time.Time
 	backUp := func() reply {
 		r := sh.insist(create...)

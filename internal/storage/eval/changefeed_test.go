@@ -135,13 +135,15 @@ func TestTheVersionsOfATransactionAreInOneGrain(t *testing.T) {
 	r := newFeedRig(t)
 	again := put("{t}a", "2")
 	again.Separate = true
-	for lead := range kv.Version(6) {
-		cmd := command(put("{t}a", "1"), put("{t}b", "1"), again)
-		cmd.Seen = changefeed.EndOfGrain(r.state.Meta.Clock+10) - lead
-		r.batch(cmd)
-		changes, err := r.changes()
-		if r.must(err); changefeed.EndOfGrain(changes[0].Version) != changefeed.EndOfGrain(changes[1].Version) {
-			t.Errorf("one part of a transaction has the versions %d and %d", changes[0].Version, changes[1].Version)
+	ops := append([]kv.Op{put("{t}a", "1"), put("{t}b", "1")}, slices.Repeat([]kv.Op{again}, 40)...)
+	r.batch(slices.Repeat([]kv.Command{command(ops...)}, 100)...) // Their versions run through several grains.
+	changes, err := r.changes()
+	if r.must(err); len(changes) != 100*len(ops) {
+		t.Fatalf("the feed has %d changes", len(changes))
+	}
+	for ofOne := range slices.Chunk(changes, len(ops)) {
+		if first, last := ofOne[0].Version, ofOne[len(ops)-1].Version; changefeed.EndOfGrain(first) != changefeed.EndOfGrain(last) {
+			t.Errorf("one transaction has the versions %d and %d", first, last)
 		}
 	}
 }
