@@ -62,4 +62,5 @@ The story passes 100 seeds. It fails if notices are ignored, and its sibling doe
 - Changes pass through the command, 256 KiB for each round trip and log. There is no merging of old increments, and every command reads all the manifests.
 - A restore that is killed leaves its temporary folder.
 - The cost to checkout of the feeds of items and archive, and of a running increment, is not measured.
-- The simulation reads moments from the files, and only of one table, with no disk that goes back. Loading them, and inventories, are tested with real processes alone. No test fails an inventory over between two backups.
+- The simulation reads moments from the files, and only of one table, with no disk that goes back. Loading them, and inventories, are tested with real processes alone. An inventory was failed over between two backups only once, by hand: the dropped order was gone, and the books balanced.
+- While two cells are cut off from each other, an increment took 40 s. The command changes its node at each failure, which takes 5 s.
