@@ -37,6 +37,9 @@ type Rule struct {
 	// Begins says that the work goes on after the reply, so that success is OutcomeAccepted and not OutcomeDone.
 	Begins bool
 
+	// OfOwnCell says that the request names no subject, because that is the cell of the node that takes it.
+	OfOwnCell bool
+
 	// Harmless, if set, reports whether a request only asks, as a dry run does. Such a call is not recorded.
 	Harmless func(body []byte) bool
 
@@ -75,6 +78,12 @@ func (m Method[Request, Reply]) Logged(action string) Method[Request, Reply] {
 func (m Method[Request, Reply]) Begins(action string) Method[Request, Reply] {
 	m.rule.Begins = true
 	return m.Logged(action)
+}
+
+// OfOwnCell has the event log name the cell of the node that takes the call.
+func (m Method[Request, Reply]) OfOwnCell() Method[Request, Reply] {
+	m.rule.OfOwnCell = true
+	return m
 }
 
 // Internal keeps the method to callers of this build's version.
