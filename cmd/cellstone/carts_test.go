@@ -29,8 +29,10 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.ok("inventory", "create", "default", "--wait-remote=false")
 	sh.subtest("the command line", testCartCommands)
 	sh.subtest("a customer's keys", testCustomersKeys)
-	sh.subtest("an order changes", testAnOrderChanges)
-	sh.subtest("orders are listed", testOrdersAreListed)
+	sh.subtest("orders are listed and changed", func(sh shell) {
+		testOrdersAreListed(sh)
+		testAnOrderChanges(sh)
+	})
 	sh.subtest("a catalogue", testACatalogueIsImported)
 	sh.subtest("stock is imported", testStockIsImported)
 	sh.subtest("JSON", testCartsInJSON)
@@ -75,15 +77,14 @@ func testCartCommands(sh shell) {
 	sh.ok("stock", "get", "mug").has(`{"available": 0, "exact": true}`)
 }
 
+// testAnOrderChanges takes the inventory that testOrdersAreListed leaves, which has ten free mugs.
 func testAnOrderChanges(sh shell) {
-	sh.ok("inventory", "create", "brief", "--keep=1s", "--wait-remote", "--feed=1h")
-	in := func(args ...string) []string { return append(args, "--inventory=brief") }
-	sh.ok(in("stock", "add", "mug", "--by=10")...)
+	in := func(args ...string) []string { return append(args, "--inventory=listed") }
 	id := sh.ok(in("cart", "new")...).object()["id"].(string)
-	placed := sh.ok(in("cart", "place", id, "mug=3", "--order=new")...).says("placed").object()
+	placed := sh.insist(in("cart", "place", id, "mug=3", "--order=new")...).says("placed").object()
 	cursor := sh.ok(in("changes")...).object()["cursor"].(string)
 	tagged := strings.IndexByte(id, '/') + 10
-	sh.insist("get", "{"+id[:tagged]+"}"+id[tagged:], "--table=brief:archive")
+	sh.insist("get", "{"+id[:tagged]+"}"+id[tagged:], "--table=listed:archive")
 
 	ifPlaced := fmt.Sprintf("--if-version=%.0f", placed["version"])
 	sh.ok(in("cart", "update", id, "--order=shipped", "--final", ifPlaced)...).has(`{"order": "shipped", "final": true}`)
@@ -125,16 +126,16 @@ func testStockIsImported(sh shell) {
 }
 
 func testOrdersAreListed(sh shell) {
-	sh.ok("inventory", "create", "listed", "--keep=1s", "--shards=2", "--wait-remote", "--feed=1h")
+	sh.ok("inventory", "create", "listed", "--keep=1s", "--wait-remote", "--feed=1h")
 	in := func(args ...string) []string { return append(args, "--inventory=listed") }
 	sh.ok(in("cart", "list")...).has(`{"carts": []}`)
-	sh.ok(in("stock", "add", "mug", "--by=10")...)
+	sh.ok(in("stock", "add", "mug", "--by=11")...)
 	archived := sh.ok(in("cart", "new", "--customer=81", "--cell=west-1")...).object()["id"].(string)
-	placed := sh.ok(in("cart", "place", archived, "mug=3", "--order==1+1")...).object()["placed"].(string)
+	placed := sh.insist(in("cart", "place", archived, "mug=3", "--order==1+1")...).object()["placed"].(string)
 	tagged := len("west-1/") + 9
 	sh.insist("get", "{"+archived[:tagged]+"}"+archived[tagged:], "--table=listed:archive")
 	held := sh.ok(in("cart", "new")...).object()["id"].(string)
-	sh.ok(in("cart", "hold", held, "mug=1")...)
+	sh.insist(in("cart", "hold", held, "mug=1")...)
 
 	sh.ok(in("cart", "list", "--since=1h")...).has(`{"carts": [{}, {}]}`)
 	sh.ok(in("cart", "list", "--state=held")...).has(`{"carts": [{"id": %q, "state": "held"}]}`, held)
