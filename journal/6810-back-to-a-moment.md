@@ -64,3 +64,4 @@ The story passes 100 seeds. It fails if notices are ignored, and its sibling doe
 - The cost to checkout of the feeds of items and archive, and of a running increment, is not measured.
 - The simulation reads moments from the files, and only of one table, with no disk that goes back. Loading them, and inventories, are tested with real processes alone. An inventory was failed over between two backups only once, by hand: the dropped order was gone, and the books balanced.
 - While two cells are cut off from each other, an increment took 40 s. The command changes its node at each failure, which takes 5 s.
+- With the race detector and three fleets on two cores, the restore of an inventory once exited 4. Its nodes were starved, and closing a shard timed out waiting for the standby. Unlike a load, that step is not repeated, so the command must be run again.
