@@ -36,7 +36,10 @@ At 150,000 durable carts a second, the live cells placed over 90% of their carts
 | 30,000 | 300 | 99.9 | 99.9 | 301 | 255 |
 | 39,000 | 300 | 99.8 | **The sale had not ended 14 s late** | 553 | |
 
-So these rates do not show the fault: no stream lagged by more than 1.3 s. We do not know why the last run overran. Its lag was normal, and nearly all the cores were busy. The callers need most of theirs at that rate.
+With one busy core for each cell, 1,500 carts a second and orders of 2,000 bytes, both placed 100%.
+
+So these rates do not show the fault. They do show a cost: the stream's lag reached 1.2 to 2.2 s in three runs of four with that keeper, and at most 0.54 s without it.
+We do not know why the run at 39,000 overran. Its lag was normal by then, and nearly all the cores were busy. The callers may need most of theirs at that rate.
 
 ## The targets
 
@@ -52,11 +55,13 @@ So these rates do not show the fault: no stream lagged by more than 1.3 s. We do
 | Acknowledged checkouts that were lost | 0 | 0 of 26,565 |
 | p99 of a durable `Place` | 250 ms | 208 ms |
 
+**Nine cells were not measured.** Our one attempt failed with `no_progress` before its first scene, since placement did not settle in 2 minutes. The machine's load was 150 to 200 on 32 cores. We did not trace it.
+
 ## What remains
 
 - **The run at 150,000 has not been repeated.** The cause above is read from its logs, and no experiment has confirmed it.
-- **The fault is not fixed while that switch is off.** It is off because no run has shown a gain, and one went wrong. Next, compare the two with `scripts/lost-cell 21000 --order-size 4000`, which gives a stream the
-  cluster's bytes, and repeat the run at 39,000. If it wins, delete the switch, say so in `docs/concepts/keepers.md`, and sweep `TestKeeperSeeds` and `TestHastyKeeperSeeds`.
+- **The fault is not fixed while that switch is off.** It is off because no run has shown a gain, and one went wrong. With it on, 100 seeds of `TestKeeperSeeds` and 30 of `TestDurableCartSeeds` passed; its own story has not finished 100. Next, compare the two with `scripts/lost-cell 21000 --order-size 4000`, which gives a stream the
+  cluster's bytes, and repeat the run at 39,000. If it wins, delete the switch, say so in `docs/concepts/keepers.md`, and sweep `TestHastyKeeperSeeds` too.
 - The stream still lags at that rate, which adds to what a second failover loses of plain writes.
 - review-1500 and the small cells of `drill stampede` have no waiting writes, so their cause is another. They were not worked on.
 - The times for a crash beside a dead node, and for a power cut under the standing word, were not measured.
