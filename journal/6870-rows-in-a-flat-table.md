@@ -39,7 +39,7 @@ Every answer was right. **The host withheld 10 to 33% of the cores in these runs
 | 90,000/s for 25 s, overloaded | 41.2 | 34.6 | 16% less |
 | The same again | 35.1 | 29.1 | 17% less |
 
-A sixth off a quiet host's 30 to 33 µs is 25 to 27. The store alone gave these, on two cores of a busy machine, once or twice each:
+A sixth off a quiet host's 30 to 33 µs over 25 s is 25 to 27. The best runs, of 18 s, cost 27, which would become 22.4, and longer runs cost more. The store alone gave these, on two cores of a busy machine, once or twice each:
 
 | | Pebble | Flat |
 | --- | --- | --- |
@@ -60,7 +60,7 @@ A scan's drain would run on the event loop, and a full table holds four times as
 - We expected memtables and compactions to be the largest part. Reads of old orders cost as much as flushes and compactions together, at about 30 µs each (*derived*).
 
 ## What remains
-**The target of 45,000 writes per core-second is still missed by 26% at best.** No one part of the profile is over an eighth. In order of promise:
+**The target of 45,000 writes per core-second is still missed by 20%,** in [runs of 18 s](6871-the-stall-at-200000-writes.md). No one part of the profile is over an eighth. In order of promise:
 
 - A search always walks the memtables, which was 40% of a search in a profile at 50,000 writes a second. The filters of unflushed keys could spare that, but they would have to hold deletes, and agree with an iterator's older view.
 - Requests are 16% of all the bytes that a node allocates, and could be reused.

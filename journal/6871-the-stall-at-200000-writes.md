@@ -26,6 +26,16 @@ A node now stops reading ahead only if its processors are over 85% busy, or it h
 
 Six earlier runs without it, all under a profiler, had 0.4 to 1.7 million errors in four, and none in two.
 
+The two commits then took turns on 12 quiet cores, with `scripts/checkout-performance --rate 220000 --ids own --duration 18s`. Every answer was right.
+
+| | Errors | p99, ms | Writes per core-second |
+| --- | --- | --- | --- |
+| Before, `e760db7e` | 1,066,896; 0; 0 | 6,292; 25; 35 | 34,548; 37,232; 37,375 |
+| After, `8fc3384c` | 0; 0; 0 | 30; 44; 30 | 35,640; 35,406; 35,864 |
+
+In all, 6 of 10 runs collapsed before, and none of 5 after. Only three pairs took turns, and those alone do not prove it.
+**The runs after cost 4% more than those before that did not collapse.** The rule acts only while a queue stands, so we cannot explain that.
+
 ## What lost
 Each ran at once with its control, twice, at 90,000 writes a second, while the host withheld 10 to 33%.
 
