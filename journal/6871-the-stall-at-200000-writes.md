@@ -50,4 +50,4 @@ Each ran at once with its control, twice, at 90,000 writes a second, while the h
 We suspected the collector, the log's trimming, and syncs. A collection took under 10 ms, about every 2 s.
 
 ## What remains
-**200,000 writes a second is still not held within 20 ms.** The new rule has not run in an overload drill, or at five times a cell's capacity.
+**200,000 writes a second is still not held within 20 ms.** `drill overload --only five-times --nodes 3` passed once with the new rule, on four cores of a busy machine, but completed 83% of the capacity where the target is 85%. It had no control, and has not run with cores to spare, which is where the rule acts.
