@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"maps"
 	"time"
 
@@ -236,6 +237,8 @@ func (d *disk) write(p pendingUpdate) error {
 		return err
 	case u.Reshaped && u.State.Range.ID == cell.GroupRange && len(u.State.Range.With(cell.Voter, cell.Outgoing)) == 1:
 		return d.store.Flush()
+	case u.Checked != (keyspace.Bounds{}):
+		return errors.Join(d.store.Settle(u.State.Range.Bounds), d.store.DrainFor(u.Checked.Table))
 	default:
 		return d.store.Settle(u.State.Range.Bounds) // So that a consistency check need not, on the host's goroutine.
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"iter"
+	"os"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ const (
 	// queueFullPause is how often a connection looks for room in a full queue.
 	queueFullPause = 10 * time.Millisecond
 )
+
+var alwaysAhead = os.Getenv("CS_AHEAD") != ""
 
 // maxReaders returns how many goroutines may read ahead for clients at once. Each holds a thread while it waits for the
 // disk, and keeps a dozen or more of the store's files open, beyond those in Pebble's own cache.
@@ -97,7 +100,7 @@ func (p *prefetcher) submit(ctx context.Context, requests []replica.Request) {
 }
 
 func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
-	if len(p.loop.gate.Shedders()) > 0 && p.rowsAreInMemory() {
+	if !alwaysAhead && len(p.loop.gate.Shedders()) > 0 && p.rowsAreInMemory() {
 		return nil // The node is short of processor time, and would spend some on requests that it then refuses.
 	}
 	return p.rows.Misses(func(yield func(store.Key) bool) {

@@ -189,6 +189,9 @@ func (s *Store) carve(u *Update) error {
 }
 
 func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {
+	if err := s.DrainFor(r.Bounds.Table); err != nil {
+		return err
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.forget(r.Bounds)

@@ -28,6 +28,8 @@ var (
 	benchCache  = flag.Int64("cache", 0, "its --cache-size, in MiB, if that is not the default")
 	benchOrders = flag.Int("orders", 0, "how many orders BenchmarkCheckout stores before it begins to measure")
 	benchValue  = flag.Int("order-size", 300, "the bytes in each of BenchmarkCheckout's orders")
+	benchAfter  = flag.Bool("after", false, "BenchmarkCheckout then times a restart, and a scan or the first chunk of an export")
+	benchExport = flag.Bool("export", false, "with -after, it exports and does not scan")
 	benchDated  = flag.Bool("dated", false, "BenchmarkCheckout uses the request IDs that the Go client makes, and not random ones")
 )
 
@@ -45,10 +47,11 @@ func BenchmarkCheckout(b *testing.B) {
 	o := options(vfs.Default)
 	o.Dir, o.CacheSize, o.MemTableSize, o.Sleep = b.TempDir(), cmp.Or(*benchCache<<20, *benchMemory<<20/3), uint64(*benchMemory<<20/16), time.Sleep
 	s := &shop{rig: openWith(b, o), state: stateOf(1, keyspace.Whole(1)), random: rand.NewChaCha8([32]byte{})}
-	defer s.close()
+	defer func() { s.close() }()
 	s.apply(&s.state, eval.Effects{})
 	s.leader = eval.New(s.Store, s.state.Range.Bounds, eval.Meta{}, eval.Limits{RetryWindow: 10 * time.Minute, OwnIDWindow: 12 * time.Hour}, s.now())
-	defer s.runBackground(b.Context())()
+	stop := s.runBackground(b.Context())
+	defer stop()
 	for i := 0; i < shopItems+*benchOrders; i++ {
 		if i < shopItems {
 			s.send(kv.Op{Kind: kv.Put, Key: itemKey(i), Value: []byte("1000000000")})
@@ -79,9 +82,43 @@ func BenchmarkCheckout(b *testing.B) {
 	if slices.Sort(s.rounds); len(s.rounds) > 0 {
 		b.ReportMetric(float64(s.rounds[len(s.rounds)*999/1000].Microseconds()), "round-p99.9-µs")
 	}
+	if *benchAfter {
+		stop()
+		s.timeAftermath(b, o)
+	}
 	if testing.Verbose() {
 		fmt.Println(s.db.Metrics())
 	}
+}
+
+func (s *shop) timeAftermath(b *testing.B, o Options) {
+	timed := func(name string, work func()) {
+		began := time.Now()
+		work()
+		b.ReportMetric(float64(time.Since(began).Milliseconds()), name+"-ms")
+	}
+	s.must(s.Flush())
+	s.close()
+	timed("open", func() { s.rig = openWith(b, o) })
+	if *benchExport {
+		timed("export", func() {
+			e, err := s.Export(s.state.Range.ID)
+			s.must(err)
+			s.must(e.Close())
+		})
+		return
+	}
+	rows := 0
+	timed("scan", func() {
+		began := time.Now()
+		for _, err := range s.Within(keyspace.Whole(1), nil) {
+			s.must(err)
+			if rows++; rows == 1 {
+				b.ReportMetric(float64(time.Since(began).Milliseconds()), "first-row-ms")
+			}
+		}
+	})
+	b.ReportMetric(float64(rows), "rows")
 }
 
 // backgroundCPU returns the processor time of all threads but the caller's.

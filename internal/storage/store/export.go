@@ -33,6 +33,9 @@ func (s *Store) Export(id cell.RangeID) (*Export, error) {
 	if err := s.spillIf(func(h *holding) bool { return h.id == id }); err != nil {
 		return nil, err
 	}
+	if err := s.DrainFor(flatTable); err != nil {
+		return nil, err
+	}
 	s.yield(ExportBegun)
 	e := s.newExport()
 	state, held, err := readState(e.snapshot, id)

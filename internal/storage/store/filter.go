@@ -59,7 +59,8 @@ func filterHashes(batch *pebble.Batch) (hashes []uint64, sections tablefilter.Se
 // lacksRow reports whether the filters show that the tree lacks a row.
 func (s *Store) lacksRow(k Key, mayRead bool) bool {
 	var scratch [128]byte
-	return s.filters.Lacks(tree.DataKey(scratch[:0], tree.Rows, k.Table, k.Position, k.Key), mayRead)
+	key := tree.DataKey(scratch[:0], tree.Rows, k.Table, k.Position, k.Key)
+	return (s.flat == nil || s.flat.placeOf(key) == 0) && s.filters.Lacks(key, mayRead)
 }
 
 // lacksUndated reports whether the filters in memory show that the tree has no record of an undated ID.

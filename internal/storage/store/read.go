@@ -65,6 +65,11 @@ func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Ke
 }
 
 func (s *Store) keyed(sec tree.Section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
+	if sec == tree.Rows {
+		if err := s.DrainFor(bounds.Table); err != nil {
+			panic(err)
+		}
+	}
 	return parsePairs(s.latest(bounds, extentFrom(sec, bounds, start)), parse)
 }
 

@@ -40,6 +40,11 @@ func (k *seeker) get(s *Store, key []byte) (value []byte, found bool, err error)
 
 func (k *seeker) row(s *Store, key Key) (eval.Row, bool, error) {
 	k.key = tree.DataKey(k.key[:0], tree.Rows, key.Table, key.Position, key.Key)
+	if s.flat != nil {
+		if row, exists, settled, err := s.flat.row(k.key); settled {
+			return row, exists, err
+		}
+	}
 	value, found, err := k.get(s, k.key)
 	if !found {
 		return eval.Row{}, false, err

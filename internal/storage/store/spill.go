@@ -102,6 +102,9 @@ func (s *Store) spillWith(due []*holding, write func([]frozen) error) error {
 	}
 	s.yield(IteratorsClosed)
 	s.release(all)
+	if s.flat.isFull() {
+		return s.drain()
+	}
 	return nil
 }
 
@@ -112,12 +115,16 @@ func (s *Store) writeBatch(all []frozen, batch *pebble.Batch, size int, also fun
 	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
 	for _, f := range all {
 		writeApplied(batch, &f.state)
-		s.writeChanges(batch, f.bounds.Table, f.buffer)
+		if s.flat != nil && f.bounds.Table == flatTable {
+			s.spillFlat(f.buffer)
+		} else {
+			s.writeChanges(batch, f.bounds.Table, f.buffer)
+		}
 		s.writeKept(batch, f.bounds, f.buffer)
 		s.writeBacklog(batch, f.holding, f.bounds, f.buffer)
 		s.writeDeleteLog(batch, f.bounds, &f.deletes)
 	}
-	if err := s.writeRetries(batch, all, size); err != nil {
+	if err := errors.Join(s.endFlatSpill(batch), s.writeRetries(batch, all, size)); err != nil {
 		return err
 	}
 	if err := also(batch); err != nil {

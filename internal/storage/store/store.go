@@ -96,6 +96,7 @@ type Store struct {
 	broken  error // Once a spill has failed, the tree has a gap.
 
 	retries *retries.Keeper
+	flat    *flatRows
 
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
@@ -177,7 +178,7 @@ func Open(o Options) (*Store, error) {
 	if err == nil {
 		s.retries, err = s.openRetries(o)
 	}
-	if err := errors.Join(err, checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
+	if err := errors.Join(err, s.openFlat(o), checkBlobCount(s.metrics, names), emptyFolder(o.FS, s.staging)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
