@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
+	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/rounds"
+	"github.com/cellstone/cellstone/internal/storage/store/cpucache"
 )
 
 // maxDecodeWait is how long a round waits for clients' frames to be decoded, and their rows to be read. Requests that take
@@ -53,6 +56,9 @@ func (l *loop) takeRequests(now celltime.Reading, queued int) {
 	for range queued {
 		requests := (<-l.requests).take()
 		for i := range requests {
+			if warmRequests {
+				prefetchAfter(requests, i)
+			}
 			if isRoutine(&requests[i].Command) {
 				routine++
 			}
@@ -108,4 +114,17 @@ func (l *loop) planIntake(began, wake time.Duration) time.Duration {
 		return min(wake, next)
 	}
 	return wake
+}
+
+var warmRequests = os.Getenv("CS_WARM") != ""
+
+// prefetchAfter has the processor fetch the requests that follow one. Another core has just written them.
+func prefetchAfter(requests []replica.Request, i int) {
+	const ahead = 4
+	if i+2*ahead < len(requests) {
+		cpucache.Prefetch(&requests[i+2*ahead])
+	}
+	if i+ahead < len(requests) {
+		cpucache.Prefetch(&requests[i+ahead].Command.Ops[0])
+	}
 }

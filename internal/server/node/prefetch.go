@@ -100,7 +100,9 @@ func (p *prefetcher) submit(ctx context.Context, requests []replica.Request) {
 }
 
 func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
-	if !alwaysAhead && len(p.loop.gate.Shedders()) > 0 && p.rowsAreInMemory() {
+	// With processors to spare, a node that refuses is short only of its loop's time. Were the loop then to read every row
+	// itself, it would fall further behind, and go on refusing a load that it had carried before. See journal/6871.
+	if len(p.loop.gate.Shedders()) > 0 && !(alwaysAhead && p.loop.cpuProbe.machine.spare.Load()) && p.rowsAreInMemory() {
 		return nil // The node is short of processor time, and would spend some on requests that it then refuses.
 	}
 	return p.rows.Misses(func(yield func(store.Key) bool) {
