@@ -188,6 +188,15 @@ func (p *Poller) Wait(timeout time.Duration, keepThread bool) {
 	p.readable = p.loop.ready(p.peerEvents[:])
 }
 
+// Block is Wait for a loop that is locked to its thread. The kernel wakes that thread itself, with no other in between.
+func (p *Poller) Block(timeout time.Duration) {
+	if timeout > 0 && p.state.CompareAndSwap(running, sleeping) {
+		limit := unix.NsecToTimespec(int64(timeout))
+		unix.Ppoll([]unix.PollFd{{Fd: int32(p.loop), Events: unix.POLLIN}}, &limit, nil) // After a signal, the turn is only early.
+	}
+	p.Wait(0, false)
+}
+
 // ReadPeers reads the lent sockets that the last Wait found readable.
 func (p *Poller) ReadPeers() {
 	for _, event := range p.readable {

@@ -51,6 +51,7 @@ type loop struct {
 	clients   atomic.Int64 // How many are connected, in any protocol.
 
 	cpuProbe *cpuProbe
+	priority loopPriority
 
 	host       *multiraft.Host
 	afterTurn  []func()

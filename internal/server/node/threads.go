@@ -24,6 +24,15 @@ func workThreads() int { return runtime.GOMAXPROCS(0) - int(loopThreads.Load()) 
 // Go queues a goroutine on the thread that woke it. So a loop that has woken any first yields, and they start at once
 // while another thread takes over the loop.
 func (l *loop) sleep(until time.Duration) {
+	if l.priority.review(l.idleSince, l.iterations.Total()); l.priority.raised {
+		l.wokeOthers = false
+		if trial == "1" {
+			l.poller.Wait(until-l.uptime.read(), true)
+		} else {
+			l.poller.Block(until - l.uptime.read())
+		}
+		return
+	}
 	keepThread := loopThreads.Load() > 0 && l.cpuProbe.busy.Load() && !l.gate.Crowded()
 	if keepThread && l.wokeOthers {
 		runtime.Gosched()
