@@ -158,7 +158,7 @@ func (s *inspection) hottest() (hot []adminapi.HotRange) {
 	least := 0 // The load that a range must exceed to be listed.
 	for i, w := range s.ranges.mapped {
 		r := &s.View.Ranges[i]
-		table, load := r.Bounds.Table, w.glance.load
+		table, load := r.Bounds.Table, w.glance.requests
 		if load > least && r.Leader != 0 && !isInternal(table) {
 			hot = append(hot, adminapi.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
 			slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })

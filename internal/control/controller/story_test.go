@@ -23,7 +23,7 @@ import (
 //	                                                a node, a domain, or "controller"
 //	pause TARGET... for=D [times=N every=D]         each time pauses the next target
 //	run for=D [log] | settle [log] | status | ranges
-//	set range=N [bytes=N] [load=N] [one-tag] [slow=NODE]
+//	set range=N [bytes=N] [load=N] [one-tag] [standby] [slow=NODE]
 //	create-table NAME replicas=N | drain NODE [cancel] | remove NODE | maintain DOMAIN for=D
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -67,6 +67,7 @@ func (s *script) do() string {
 	case "set":
 		r := s.model.Range(cell.RangeID(arg(s, "range", 0)))
 		r.Bytes, r.Load, r.OneTag, r.Slow = arg(s, "bytes", r.Bytes), arg(s, "load", r.Load), s.d.HasArg("one-tag"), nil
+		r.Standby = s.d.HasArg("standby")
 		for _, n := range s.resolve(arg(s, "slow", "")) {
 			r.Slow = append(r.Slow, n.ID)
 		}

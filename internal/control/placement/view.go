@@ -111,7 +111,7 @@ type Range struct {
 	Age        time.Duration
 	Bytes      uint64
 	Lopsided   bool
-	Load       int // Commands a second, sustained.
+	Load       int // Commands a second, sustained. A stream's writes count too.
 	LoadMiddle keyspace.Position
 
 	// RecentLoad is like Load, but over the last few seconds. So it is known sooner after a split or a change of leader.

@@ -169,6 +169,7 @@ type ReplicaStatusReport struct {
 
 	// Only a leader fills in the rest.
 	Commands   uint64            `json:"commands,omitempty"`    // Run since it began to lead.
+	Streamed   uint64            `json:"streamed,omitempty"`    // Its work for streams since then, in commands' worth.
 	LoadMiddle keyspace.Position `json:"load_middle,omitempty"` // Halves its recent load; zero if no position does.
 	Behind     []NodeID          `json:"behind,omitempty"`      // Replicas that have not caught up.
 
