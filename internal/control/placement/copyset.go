@@ -44,7 +44,13 @@ func (r *round) leadByLoad() {
 	sets := r.copysets()
 	led := map[cell.NodeID]int{}   // The copysets in which each node leads.
 	loads := map[cell.NodeID]int{} // In all of them, because a node has one event loop.
+	r.leadsHotTag = map[cell.NodeID]bool{}
 	for i := range sets {
+		for _, rng := range sets[i].ranges {
+			if r.hasHotTag(rng, sets[i]) {
+				r.leadsHotTag[cmp.Or(r.handovers[rng.ID].to, rng.Leader)] = true
+			}
+		}
 		sets[i] = r.withEstimatedLoads(sets[i])
 		for _, id := range r.leadersOf(sets[i]) {
 			led[id]++
@@ -122,7 +128,7 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 	}
 	from := slices.MaxFunc(set.ranges, func(a, b *Range) int { return cmp.Compare(loads[a.Leader], loads[b.Leader]) }).Leader
 	r.learnCapacity(from, loads[from])
-	if loads[from] <= r.loadLimit(set) {
+	if loads[from] <= r.loadLimit(set) && !r.leadsHotTag[from] {
 		return false
 	}
 	if slices.ContainsFunc(set.ranges, func(rng *Range) bool { return !rng.HasRecentLoad }) {
@@ -156,6 +162,9 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 // undone, so once each voter could lead a range of the table, the load must have lasted.
 func (r *round) isWorthSplitting(rng *Range, set *copyset) bool {
 	if rng.LargeBacklog > 0 { // A split would copy it, at the worst time.
+		return false
+	}
+	if _, moved := r.movedAt[rng.ID]; moved {
 		return false
 	}
 	total, siblings := 0, 0
@@ -197,7 +206,7 @@ func (r *round) gatherLeaders(set *copyset, led, loads map[cell.NodeID]int) {
 	var choice best[cell.NodeID]
 	for _, id := range set.voters {
 		added := total - set.sum(id, (*Range).peakLoad)
-		if r.node(id).mayLead() && (added == 0 || loads[id]+added <= r.loadLimit(set)) {
+		if r.node(id).mayLead() && (added == 0 || loads[id]+added <= r.loadLimit(set) && !r.leadsHotTag[id]) {
 			elsewhere := led[id] - oneIf(slices.Contains(leaders, id))
 			choice.offer(id, cost{elsewhere, -set.sum(id, func(*Range) int { return 1 }), -set.sum(id, (*Range).peakLoad)})
 		}

@@ -26,6 +26,9 @@ func (r *round) startMove(rng *Range, to []cell.NodeID) {
 func (r *round) keepMove(rng *Range, m move) {
 	r.moves[rng.ID] = m
 	r.countMove(rng, m.to)
+	if !m.repair {
+		r.movedAt[rng.ID] = r.now
+	}
 	arriving := without(m.to, rng.voters()...)
 	if len(arriving) == 0 || !r.canChange(rng) {
 		return // It copies nothing, so it must not hold up those that can.

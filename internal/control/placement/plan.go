@@ -16,6 +16,7 @@ type Plan struct {
 	NeedsIDs bool // A split waits for Grant.
 
 	CrampedSplits []CrampedSplit
+	Capacities    Capacities // That it went by.
 }
 
 // A CrampedSplit is a split that a span needs, and that waits until some nodes have room to copy the range's backlog.
@@ -54,9 +55,13 @@ type Planner struct {
 	shortSince map[cell.NodeID]time.Time // See noteShortages.
 	spareIDs   []cell.RangeID
 
+	// movedAt has the ranges that were being moved, other than for a repair, within Policy.SteadyAfter. A range goes to a new
+	// copyset one voter at a time, and is not split for load in those that it passes through, or its parts would stay there.
+	movedAt map[cell.RangeID]time.Time
+
 	// See surge.go.
 	surges     []measuredLoad
-	capacities map[cell.NodeID]measuredLoad
+	capacities Capacities
 }
 
 // NewPlanner returns a Planner that has ordered nothing.
@@ -67,8 +72,9 @@ func NewPlanner(p Policy) *Planner {
 		splits:    map[cell.RangeID]cell.Order{},
 		handovers: map[cell.RangeID]handover{},
 		cutLinks:  map[Link]time.Time{},
+		movedAt:   map[cell.RangeID]time.Time{},
 
-		capacities: map[cell.NodeID]measuredLoad{},
+		capacities: Capacities{},
 	}
 }
 
@@ -91,6 +97,8 @@ type round struct {
 	// The nodes that have just taken over a range after a failure. They keep what
 	// they lead for now, while clients work off the backlog of one stall.
 	shaken map[cell.NodeID]bool
+
+	leadsHotTag map[cell.NodeID]bool // See hasHotTag.
 
 	sharedBytes   sharing     // See isCrowded.
 	shareLimit    uint64      // The most that two nodes should share.
@@ -137,6 +145,7 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 			r.plan.Orders = append(r.plan.Orders, order)
 		}
 	}
+	r.plan.Capacities = maps.Clone(p.capacities)
 	return r.plan
 }
 
@@ -149,8 +158,9 @@ func (p *Planner) forget(now time.Time, v View) {
 	maps.DeleteFunc(p.moves, func(id cell.RangeID, _ move) bool { return !present[id] })
 	maps.DeleteFunc(p.splits, func(id cell.RangeID, _ cell.Order) bool { return !present[id] })
 	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
+	maps.DeleteFunc(p.movedAt, func(_ cell.RangeID, at time.Time) bool { return now.Sub(at) >= p.policy.SteadyAfter })
 	p.surges = slices.DeleteFunc(p.surges, func(m measuredLoad) bool { return now.Sub(m.at) >= surgeMemory })
-	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, m measuredLoad) bool { return now.Sub(m.at) >= capacityMemory })
+	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, c nodeCapacity) bool { return now.Sub(c.at) >= capacityMemory })
 	maps.DeleteFunc(p.cutLinks, func(_ Link, at time.Time) bool { return now.Sub(at) >= cutLinkMemory*p.policy.DeadAfter })
 }
 
@@ -175,8 +185,8 @@ func (r *round) busy(rng *Range) bool {
 }
 
 // Even reports whether nothing is left to order, nor will be once the nodes
-// that are recovering have become steady.
-func Even(v View, p Policy) bool {
+// that are recovering have become steady. The capacities are those of the latest plan.
+func Even(v View, p Policy, learned Capacities) bool {
 	if awaitsLoads(v, p.WithDefaults()) {
 		return false
 	}
@@ -189,7 +199,9 @@ func Even(v View, p Policy) bool {
 	for i := range v.Ranges {
 		v.Ranges[i].Lagging, v.Ranges[i].Age = nil, p.WithDefaults().SteadyAfter
 	}
-	plan := NewPlanner(p).Plan(time.Time{}, v)
+	planner := NewPlanner(p)
+	maps.Copy(planner.capacities, learned)
+	plan := planner.Plan(time.Time{}, v)
 	return len(plan.Orders) == 0 && len(plan.Waits) == 0 && !plan.NeedsIDs
 }
 

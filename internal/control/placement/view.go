@@ -49,6 +49,8 @@ type Node struct {
 	// Refusing says that it has refused clients for load before each of its last two reports.
 	Refusing bool
 
+	LoopCapacity int // See cell.Use.
+
 	// HalfSteady says that it has been well for half of Policy.SteadyAfter, which is enough to relieve a busy leader.
 	HalfSteady bool
 

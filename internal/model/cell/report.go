@@ -107,6 +107,9 @@ type Use struct {
 	FailedPerS   int                      `json:"failed_per_s,omitempty"`
 	Latency      stats.Histogram          `json:"latency,omitzero"`
 
+	// LoopCapacity is the load, in commands a second, that would fill the node's event loop. It is zero unless that is busy.
+	LoopCapacity int `json:"loop_capacity,omitempty"`
+
 	// CompactionBytes is the part of FreeBytes that is kept for the store's compactions.
 	CompactionBytes uint64 `json:"compaction_bytes,omitempty"`
 }
