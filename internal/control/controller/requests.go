@@ -24,9 +24,13 @@ func (c *Core) Admit(n cell.Node) (*cell.Delta, error) {
 	if _, known := c.m.NodeNamed(n.Name); known {
 		return nil, nil
 	}
+	if i := slices.IndexFunc(c.m.Nodes, func(other cell.Node) bool { return other.MachineName() == n.MachineName() }); i >= 0 && c.m.Nodes[i].Domain != n.Domain {
+		return nil, adminapi.Errorf(adminapi.Invalid, "bad_request", "%s shares a machine with %s, which is in domain %s and not %s",
+			n.Name, c.m.Nodes[i].Name, c.m.Nodes[i].Domain, n.Domain)
+	}
 	d := c.m.Next()
 	d.Rows.Ledger.LastNode = c.lastNodeID() + 1
-	d.PutNode(cell.Node{ID: d.Rows.Ledger.LastNode, Name: n.Name, Addr: n.Addr, Domain: n.Domain, Pool: n.Pool, Boot: n.Boot})
+	d.PutNode(cell.Node{ID: d.Rows.Ledger.LastNode, Name: n.Name, Addr: n.Addr, Domain: n.Domain, Pool: n.Pool, Machine: n.Machine, Boot: n.Boot})
 	return d, nil
 }
 

@@ -184,7 +184,7 @@ func (s *inspection) nodes() []adminapi.NodeStatus {
 	nodes := make([]adminapi.NodeStatus, len(s.Nodes))
 	byID := map[cell.NodeID]*adminapi.NodeStatus{}
 	for i, n := range s.Nodes {
-		nodes[i] = adminapi.NodeStatus{Name: n.Name, Cell: s.m.Name, Domain: n.Domain, Pool: n.Pool, Addr: n.Addr, State: stateOf(n.Health), Draining: n.Draining}
+		nodes[i] = adminapi.NodeStatus{Name: n.Name, Cell: s.m.Name, Domain: n.Domain, Pool: n.Pool, Machine: n.Machine, Addr: n.Addr, State: stateOf(n.Health), Draining: n.Draining}
 		if r := s.reports[n.ID]; r != nil && n.Health.Live() {
 			nodes[i].ClockOffset = adminapi.Millis(r.StatusReport.ClockOffset.Milliseconds())
 			nodes[i].Sick = r.StatusReport.Sick

@@ -18,7 +18,8 @@ import (
 // TestStories runs the scripts in testdata. Their commands are:
 //
 //	policy [ranges-per-node=N] [moves-per-cell=N] [copy-time=D]
-//	join nodes=N domains=LETTERS [pool=P]           nodes go round the domains
+//	join nodes=N domains=LETTERS [pool=P] [processes=N]
+//	                                                nodes go round the domains, so many to a machine
 //	kill|restart|cut|mend|hang|leave|fill|sicken TARGET...
 //	                                                a node, a domain, or "controller"
 //	pause TARGET... for=D [times=N every=D]         each time pauses the next target
@@ -55,6 +56,7 @@ func (s *script) do() string {
 		s.model.CopyTime = arg(s, "copy-time", s.model.CopyTime)
 	case "join":
 		domains := arg(s, "domains", "")
+		s.processes = arg(s, "processes", 1)
 		for i := range arg(s, "nodes", 1) {
 			s.must(s.join(string(domains[i%len(domains)]), arg(s, "pool", cell.PoolCheckout)))
 		}

@@ -1,7 +1,7 @@
 // Package placement decides where a cell's replicas and leaders belong, and
 // which moves, splits and hand-overs to order next.
 //
-// No set of voters that it orders has a majority in one domain, and it adds
+// No set of voters that it orders has a majority in one domain or two on one machine, and it adds
 // replicas only to checkout nodes. It reads no clock, draws no random number
 // and does no I/O: the same views in the same order give the same plans.
 package placement
@@ -175,10 +175,11 @@ func (v View) Fits(replicas int, test func(*Node) bool) bool {
 
 // room returns how many of the nodes that pass a test can be in one range of that many replicas.
 func (v View) room(replicas int, test func(*Node) bool) int {
-	room, used := 0, map[string]int{}
+	room, used := 0, map[string][]*cell.Node{}
 	for i := range v.Nodes {
-		if n := &v.Nodes[i]; test(n) && used[n.Domain] < domainLimit(replicas) {
-			used[n.Domain]++
+		n := &v.Nodes[i]
+		if test(n) && len(used[n.Domain]) < domainLimit(replicas) && !slices.ContainsFunc(used[n.Domain], n.SharesMachineWith) {
+			used[n.Domain] = append(used[n.Domain], &n.Node)
 			room++
 		}
 	}

@@ -88,13 +88,13 @@ func (c Config) maxRequests() int64 {
 func (c Config) nodeBacklogSize(fs vfs.FS) bytesize.Size {
 	const withoutDiskSize = 16 << 30
 	usage, _ := fs.GetDiskUsage(c.DataDir) // After an error it is zero.
-	return cmp.Or(c.NodeBacklogSize, bytesize.Size(usage.TotalBytes/4), withoutDiskSize)
+	return cmp.Or(c.NodeBacklogSize, bytesize.Size(c.shareOf(usage.TotalBytes)/4), withoutDiskSize)
 }
 
 // keeperLogSize allows for the replicas of as many logs again from each of two other leaders. Zero is the keepers' own default.
 func (c Config) keeperLogSize(fs vfs.FS) bytesize.Size {
 	usage, _ := fs.GetDiskUsage(c.DataDir) // After an error it is zero.
-	return cmp.Or(c.KeeperLogSize, bytesize.Size(usage.TotalBytes/16))
+	return cmp.Or(c.KeeperLogSize, bytesize.Size(c.shareOf(usage.TotalBytes)/16))
 }
 
 // staggered gives each node memtables of its own size, within a sixth of the usual. Replicas

@@ -10,7 +10,7 @@ import (
 func TestAStandbyNotesItsStreamsRowsAndNotItsBackfills(t *testing.T) {
 	p := newCopyPair(t, 0)
 	var noted []keyspace.Position
-	p.standby.eval.WatchStream(func(at keyspace.Position) { noted = append(noted, at) })
+	p.standby.leader.WatchStream(func(at keyspace.Position) { noted = append(noted, at) })
 	p.home.write("a", "v")
 	p.home.write("b", "v")
 	p.ship(true)

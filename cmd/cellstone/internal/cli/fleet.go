@@ -80,7 +80,7 @@ func (a *app) readDescription(file string) ([]deploy.Cell, error) {
 		return nil, fail(exitInvalid, "bad_file", "%s: %v", file, err)
 	}
 	for _, c := range cells {
-		err = cmp.Or(err, setFromLines(nodeFlags(new(node.Config), new(logSettings)), file, c.Settings))
+		err = cmp.Or(err, setFromLines(nodeFlags(new(node.Config), new(logSettings), new(processSettings)), file, c.Settings))
 	}
 	return cells, err
 }
