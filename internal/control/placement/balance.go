@@ -14,11 +14,32 @@ const movesPerPlan = 4
 // balance starts moves that even out a table's replicas, and reports whether it needs no more.
 func (r *round) balance(table []Range) (even bool) {
 	for limit := r.balanceLimit(); r.mayBalance() && r.running < limit; {
-		rng, to := r.evenReplicas(table, r.movable, r.receivesUnhurried)
+		rng, to := r.evenReplicas(table, r.movable, func(n *Node) bool { return r.receivesUnhurried(n) && !r.awaitsPassingRange(table, n) })
 		if rng == nil {
 			return true
 		}
 		r.startMove(rng, to)
+	}
+	return false
+}
+
+// awaitsPassingRange reports whether a node could take a replica of a range that has begun to leave its copyset, once that
+// range can move again. If it took another meanwhile, the new nodes would not form copysets of their own.
+func (r *round) awaitsPassingRange(table []Range, n *Node) bool {
+	for i := 0; r.byWidth && len(r.movedAt) > 0 && i < len(table); i++ {
+		rng := &table[i]
+		if _, moved := r.movedAt[rng.ID]; !moved || r.movable(rng) {
+			continue
+		}
+		voters := rng.voters()
+		if m, moving := r.moves[rng.ID]; moving {
+			voters = m.to
+		}
+		if !r.onMachineOf(voters, n) && slices.ContainsFunc(voters, func(donor cell.NodeID) bool {
+			return r.node(donor).Domain == n.Domain && r.evensOut(rng, donor, n.ID)
+		}) {
+			return true
+		}
 	}
 	return false
 }
