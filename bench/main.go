@@ -1,5 +1,5 @@
 // Command bench compares Cellstone, etcd and Redis under the same checkout load,
-// one after another on the same cores. docs/benchmark.md explains the method.
+// one after another on the same cores. internal/lab/workload/README.md explains the method.
 //
 //	go run -C bench .
 //	go run -C bench . --case all

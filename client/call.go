@@ -74,14 +74,13 @@ func (c *call) encode(cmd *kv.Command, position keyspace.Position, opts *request
 	const opOverhead = 16 // Enough for the flags, lengths and numbers of most operations.
 	c.position, c.maxLag, c.minWatermark, c.batch = position, opts.maxLag, opts.minWatermark, opts.batch
 	c.ops = kv.AppendOps(slices.Grow(c.ops, cmd.Size()+opOverhead*len(cmd.Ops)), cmd.Ops)
-	c.size = int64(len(c.ops) + callOverhead)
+	c.size, c.ofInventory = int64(len(c.ops)+callOverhead), opts.ofInventory
 	if cmd.Ops[0].Kind != kv.Scan {
 		c.items = len(cmd.Ops)
 	}
 	if cmd.Writes() {
 		c.id = kv.ParseRequestID(opts.id)
 		c.callerID = opts.id
-		c.ofInventory = opts.ofInventory
 		c.attempts = attempts{writes: true, ownID: opts.id == "" && !opts.ofInventory, noID: opts.ofInventory}
 	}
 }

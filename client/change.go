@@ -30,7 +30,7 @@ type Change struct {
 
 	Deleted bool // The key is gone.
 	Expired bool // It is Deleted because its ttl ran out.
-	Scanned bool // This is a row that the first scan found.
+	Scanned bool // This is a row that the first scan found. For a cart, Version and Epoch are then zero.
 
 	// Cart is set in the feed of an inventory. Key is then the cart's id, and Value its order.
 	Cart *Cart

@@ -79,3 +79,12 @@ func (r *Result) takeCursor() {
 		r.Cursor, r.Items = newCursor(r.Items[n].Value, []byte(r.Items[n].Key)), r.Items[:n]
 	}
 }
+
+// appendTo is the inverse of takeCursor.
+func (c Cursor) appendTo(page []kv.Item) []kv.Item {
+	if c == "" {
+		return page
+	}
+	rest, after, _ := c.parse() // The client has just made it.
+	return append(page, kv.Item{Key: after, Value: rest.Encode()})
+}

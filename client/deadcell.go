@@ -51,9 +51,17 @@ func (d *inventoryDriver) endIfCellDies(ctx context.Context, cancel func(), tabl
 	})
 }
 
+// whyEnded explains a command that endIfCellDies has canceled, since the caller has canceled nothing.
+func (d *inventoryDriver) whyEnded(table inventory.Table) string {
+	if table == inventory.Carts {
+		return fmt.Sprintf("no node of %s answers", d.cart.Cell)
+	}
+	return "a cell that holds the item's stock does not answer"
+}
+
 // canLeave waits until some cell can take new carts, and reports whether that is another than the cart's, which is dead.
 func (d *inventoryDriver) canLeave(ctx context.Context) bool {
-	cells, why := &d.state.cells, reason{code: string(inventory.Unavailable), message: fmt.Sprintf("no node of %s answers", d.cart.Cell)}
+	cells, why := &d.state.cells, reason{code: string(inventory.Unavailable), message: d.whyEnded(inventory.Carts)}
 	cells.noteFailure(d.cart.Cell, why.as(ErrRefused))
 	usable, err := cells.choose(ctx, d.deadline)
 	return err == nil && usable[0].Cell != d.cart.Cell && ctx.Err() == nil

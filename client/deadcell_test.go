@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,16 +44,18 @@ func TestACartStopsWaitingOnlyForACellThatIsDead(t *testing.T) {
 				return []inventory.Shard{{Cell: cell}}, nil
 			})
 			defer time.Sleep(timeout)
+			var result kv.Result
 			exec := func() time.Duration {
 				began, d := time.Now(), state.backgroundDriver(timeout)
 				d.cart.Cell, d.cartIsNew = "east", !test.oldID
-				d.Exec(test.table, kv.Command{Ops: []kv.Op{{Kind: kv.Add, Key: []byte(leftKey), By: 1}}, Timeout: timeout})
+				result = d.Exec(test.table, kv.Command{Ops: []kv.Op{{Kind: kv.Add, Key: []byte(leftKey), By: 1}}, Timeout: timeout})
 				return time.Since(began)
 			}
 			exec()
 			f.with("east", test.fault)
 			if waited := exec(); test.givesUp {
 				wantAtMost(t, "the wait of "+name, waited, time.Second)
+				want(t, "whether "+name+" blames a cell, in: "+result.Detail, strings.Contains(result.Detail, "answer"), true)
 			} else {
 				want(t, "the wait of "+name, waited, timeout)
 			}

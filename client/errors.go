@@ -60,7 +60,7 @@ const (
 // An Error says why a call did not succeed, and whether anything changed.
 type Error struct {
 	Outcome   error  // ErrConditionFailed, ErrInvalid, ErrRefused or ErrUnknown.
-	Code      string // For programs, such as "no_quorum". docs/api.md lists them.
+	Code      string // For programs, such as "no_quorum". docs/applications/api.md lists them.
 	Message   string // For people.
 	RequestID string // After ErrUnknown: the ID with which to retry. A cart has none, and is retried by its own id.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
@@ -40,12 +41,18 @@ type FeedCursor string
 
 var errForeignFeedCursor = fmt.Errorf("%w, which is another table's, or a dropped one's", ErrCursorTooOld)
 
+var errScanAndTime = errors.New("a feed starts with a scan or from a time, not both")
+
 // FeedOptions say where a [Feed] starts. By default that is now, for the whole table.
 type FeedOptions struct {
 	After FeedCursor
 
-	// ScanFirst lists the table's rows before their changes, with no gap between the two. It is ignored if there is a cursor.
+	// ScanFirst lists the table's rows, or the inventory's carts, before their changes, with no gap between the two. It is ignored if there is a cursor.
 	ScanFirst bool
+
+	// Since starts the feed at a time in the past, by the fleet's clocks. If the feed does not reach back so far, the error is
+	// ErrCursorTooOld. It is ignored if there is a cursor.
+	Since time.Time
 
 	// Shares divides the table's tags into so many equal parts, and Share picks one, from 0. A cursor serves any share that
 	// lies within its own, so share 1 of 2 can go on as shares 2 and 3 of 4.
@@ -65,7 +72,7 @@ func (o FeedOptions) cursor() (changefeed.Cursor, error) {
 		segment.Last = startOf(o.Share+1) - 1
 	}
 	if o.After == "" {
-		return changefeed.Start(segment, o.ScanFirst), nil
+		return o.start(segment)
 	}
 	mark, text := cutTableMark(string(o.After))
 	if mark == (tableMark{}) {
@@ -82,13 +89,26 @@ func (o FeedOptions) cursor() (changefeed.Cursor, error) {
 	return cursor, nil
 }
 
+func (o FeedOptions) start(segment kv.Segment) (changefeed.Cursor, error) {
+	switch {
+	case o.Since.IsZero():
+		return changefeed.Start(segment, o.ScanFirst), nil
+	case o.ScanFirst:
+		return nil, errScanAndTime
+	case time.Until(o.Since) > kv.TimeTolerance:
+		return nil, fmt.Errorf("a feed cannot start at %s, which is in the future", o.Since.Format(time.RFC3339))
+	}
+	return changefeed.StartAt(segment, max(0, kv.TimestampOf(o.Since))), nil
+}
+
 // A Feed delivers every committed change of a table, in order for each key. It is not safe for concurrent use, and needs no
-// closing: the nodes keep nothing for it. docs/feed.md is the guide.
+// closing: the nodes keep nothing for it. docs/applications/feed.md is the guide.
 type Feed struct {
 	table   *Table
 	parts   []*feedPart
 	answers chan *feedPart
 	asking  int
+	carts   *cartScan // Nil unless an inventory's first scan has yet to end.
 
 	saidCaughtUp bool
 	err          error // It ends the feed.
@@ -120,7 +140,7 @@ type feedAnswer struct {
 func (t *Table) Changes(ctx context.Context, options FeedOptions) (*Feed, error) {
 	cursor, err := options.cursor()
 	if err == nil && t.isOfInventory() && options.ScanFirst {
-		err = errors.New("an inventory's feed has no first scan")
+		err = errors.New("the first scan is of an inventory, and not of one of its tables")
 	}
 	if err != nil {
 		return nil, invalid(err)
@@ -142,11 +162,27 @@ func (t *Table) Changes(ctx context.Context, options FeedOptions) (*Feed, error)
 
 // Changes opens the feed of the inventory's carts, which `cellstone inventory create --feed` or `inventory alter --feed`
 // turns on. Each [Change] has a Cart. See [Table.Changes].
+//
+// A first scan has every cart, archived ones included. The changes that follow it begin when the scan did, so a cart may seem
+// to go back before it comes to its latest state. The version of an order tells which is later.
 func (inv *Inventory) Changes(ctx context.Context, options FeedOptions) (*Feed, error) {
 	if _, err := inv.begin(ctx, ""); err != nil {
 		return nil, err
 	}
-	return inv.client.Table(inventory.Carts.Name(inv.name)).Changes(ctx, options)
+	changes, listing, scans := strings.Cut(string(options.After), cartScanMark)
+	if scans && changes == "" {
+		return nil, invalid(changefeed.ErrBadCursor)
+	}
+	if options.After == "" && options.ScanFirst && !options.Since.IsZero() {
+		return nil, invalid(errScanAndTime)
+	}
+	scans = scans || options.After == "" && options.ScanFirst
+	options.After, options.ScanFirst = FeedCursor(changes), false
+	f, err := inv.client.Table(inventory.Carts.Name(inv.name)).Changes(ctx, options)
+	if err == nil && scans {
+		f.carts = &cartScan{inv, listing}
+	}
+	return f, err
 }
 
 func (f *Feed) setParts(cursor changefeed.Cursor) {
@@ -183,7 +219,11 @@ func (f *Feed) begin(ctx context.Context) error {
 
 // Cursor returns the place after the last batch. Store it once that batch has been dealt with, and no change is ever missed.
 func (f *Feed) Cursor() FeedCursor {
-	return FeedCursor(markOf(f.table.name, f.table.pin.load()).String() + f.cursor().String())
+	text := markOf(f.table.name, f.table.pin.load()).String() + f.cursor().String()
+	if f.carts != nil {
+		text += cartScanMark + f.carts.cursor
+	}
+	return FeedCursor(text)
 }
 
 func (f *Feed) cursor() (c changefeed.Cursor) {
@@ -196,6 +236,11 @@ func (f *Feed) cursor() (c changefeed.Cursor) {
 // Next waits for more changes. It also returns, perhaps with none, when the feed has first caught up, and when a request
 // of its own has failed. If the context ends, the error matches the context's, and Next may be called again.
 func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
+	for f.carts != nil {
+		if batch, err := f.scanCarts(ctx); err != nil || batch.Stalled != nil || len(batch.Changes) > 0 {
+			return batch, err
+		}
+	}
 	for news, size := false, 0; f.err == nil && size < feedBatchSize && !(news && len(f.answers) == 0); {
 		var due time.Time
 		if len(f.answers) == 0 {
@@ -300,10 +345,7 @@ func (p *feedPart) page() (changefeed.Page, error) {
 	for _, item := range p.result.Items {
 		result.Items = append(result.Items, storedItem(item))
 	}
-	if p.result.More {
-		rest, after, _ := p.result.Cursor.parse() // The client has just made it.
-		result.Items = append(result.Items, kv.Item{Key: after, Value: rest.Encode()})
-	}
+	result.Items = p.result.Cursor.appendTo(result.Items)
 	if p.excerpt != nil {
 		page, ok := p.AdvanceBy(p.excerpt.Excerpt, &result)
 		if !ok {

@@ -26,7 +26,7 @@ const (
 // names, so checkout goes on while another cell is dead. It is safe for concurrent use.
 //
 // A cart's id makes every call safe to repeat. After [ErrUnknown], repeat the call with the same id, or give up with
-// [Inventory.Cancel]. docs/carts.md is the guide.
+// [Inventory.Cancel]. docs/applications/carts.md is the guide.
 type Inventory struct {
 	name   string
 	client *Client
@@ -59,9 +59,16 @@ const (
 type Cart struct {
 	ID      string
 	State   CartState
-	Lines   []Line    // In order of item.
-	Order   []byte    // What was given to Place.
+	Lines   []Line    // In order of item, as they were held or placed.
+	Order   []byte    // What was given to Place, or to the last Update.
 	Expires time.Time // Of a hold.
+
+	// These are for a cart that has been placed.
+	Placed   time.Time
+	Version  Version // It rises with each change.
+	Final    bool    // It cannot be canceled.
+	Returned []Line  // The sum of its returns.
+	Scrapped []Line  // The part of those that was not restocked.
 
 	// Duplicate reports that the cart was already as asked. An attempt of this same call, whose reply was lost, may have
 	// made it so.
@@ -129,8 +136,8 @@ func (inv *Inventory) place(ctx context.Context, id string, lines []Line, order 
 	})
 }
 
-// Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a call
-// whose outcome was unknown from taking effect later.
+// Cancel frees the units of a hold, or those of an order that have not been returned, however old, unless it is final. It writes the
+// cart even if there is none, and so stops a call whose outcome was unknown from taking effect later.
 //
 // It takes [WaitRemote], and waits for the standby anyway if the inventory is durable, or the order waited or has been archived.
 func (inv *Inventory) Cancel(ctx context.Context, id string, opts ...Option) (Cart, error) {
@@ -178,6 +185,24 @@ func (inv *Inventory) AddStock(ctx context.Context, item string, by int64, opts 
 	return duplicate && given.text != "", nil
 }
 
+// ImportStock is [Inventory.AddStock] for any number of items, each with 0 or more units. It is batch work, and has no deadline but
+// its context's. Duplicate reports that an earlier call had the request ID, so this one added only what that had not.
+//
+// It is no transaction. After [ErrUnknown], repeat it within seven days, and no item is added twice. The same ID with other
+// lines is refused.
+func (inv *Inventory) ImportStock(ctx context.Context, lines []Line, requestID string) (duplicate bool, err error) {
+	d, err := inv.begin(ctx, "")
+	if err != nil {
+		return false, err
+	}
+	d.batch = true
+	d.allowLongCall()
+	if duplicate, err = d.state.protocol.ImportStock(d, plainLines(lines), requestID); err != nil {
+		return false, d.explain(err)
+	}
+	return duplicate, nil
+}
+
 // Stock counts an item's units. It asks every cell that has some, so it is not for the path of a checkout.
 func (inv *Inventory) Stock(ctx context.Context, item string) (Stock, error) {
 	d, err := inv.begin(ctx, "")
@@ -216,14 +241,23 @@ func cartOf(id string, found inventory.Cart) Cart {
 	cart := Cart{
 		ID: id, State: CartState(found.State.String()), Order: found.Order,
 		Duplicate: found.Duplicate, Fetched: found.Fetched, ShardClosed: found.ShardClosed,
+		Lines: linesOf(found.Lines), Returned: linesOf(found.Returned), Scrapped: linesOf(found.Scrapped),
+		Version: Version(found.Version), Final: found.Final,
 	}
-	for _, line := range found.Lines {
-		cart.Lines = append(cart.Lines, Line(line))
+	if found.PlacedAt != 0 {
+		cart.Placed = time.UnixMicro(int64(found.PlacedAt))
 	}
 	if found.Expires != 0 {
 		cart.Expires = time.UnixMicro(int64(found.Expires))
 	}
 	return cart
+}
+
+func linesOf(plain []inventory.Line) (lines []Line) {
+	for _, line := range plain {
+		lines = append(lines, Line(line))
+	}
+	return lines
 }
 
 func plainLines(lines []Line) []inventory.Line {

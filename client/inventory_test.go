@@ -180,3 +180,45 @@ func TestBuyersRaceForTheLastUnits(t *testing.T) {
 	s.wantStock("mug", 1)
 	s.wantStock("tea", 980)
 }
+
+func TestAHoldOfTheMostLinesIsReplacedWhole(t *testing.T) {
+	stock := map[string]int64{}
+	var lines [2][]client.Line
+	for i := range 2 * client.MaxCartLines {
+		item := fmt.Sprint("item-", i)
+		stock[item], lines[i%2] = 2, append(lines[i%2], client.Line{Item: item, Quantity: 2})
+	}
+	s, ctx := newShop(t, stock), t.Context()
+	id := s.newID()
+	s.wantCart(client.CartHeld, false)(s.Hold(ctx, id, lines[0], time.Hour))
+	s.wantCart(client.CartPlaced, false)(s.Place(ctx, id, lines[1], nil))
+	s.wantStock("item-198", 2)
+	s.wantStock("item-199", 0)
+	s.wantCart(client.CartPlaced, false)(s.Return(ctx, id, client.Return{RequestID: "all", Lines: lines[1]}))
+	s.wantCart(client.CartCanceled, false)(s.Cancel(ctx, id))
+	s.wantStock("item-199", 2)
+}
+
+func TestCartsAreListedInPages(t *testing.T) {
+	s, ctx := newShop(t, map[string]int64{"mug": 100, "tea": 100}), t.Context()
+	unlisted := map[string]bool{}
+	for range 12 {
+		id := s.newID()
+		s.wantCart(client.CartPlaced, false)(s.Place(ctx, id, cartOf(1, 1), make([]byte, client.MaxOrderSize)))
+		unlisted[id] = true
+	}
+	first, err := s.ListCarts(ctx, client.CartFilter{}, "", client.MaxCartsInPage)
+	if err != nil || len(first.Carts) > 8 {
+		t.Fatalf("the first page has %d of the largest orders: %v", len(first.Carts), err)
+	}
+	s.wantError(client.ErrInvalid, "bad_request")(newShop(t, nil).ListCarts(ctx, client.CartFilter{}, first.Cursor, 1))
+	for cart, err := range s.Carts(ctx, client.CartFilter{State: client.CartPlaced}) {
+		if err != nil || !unlisted[cart.ID] {
+			t.Fatalf("the listing gave %s: %v", cart.ID, err)
+		}
+		delete(unlisted, cart.ID)
+	}
+	if len(unlisted) > 0 {
+		t.Errorf("the listing left out %v", unlisted)
+	}
+}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// auditTimeout is the deadline of a check or a repair whose context has none. They read whole tables.
-	auditTimeout = 7 * 24 * time.Hour
+	// longCallTimeout is the deadline of a check, a repair or an import whose context has none.
+	longCallTimeout = 7 * 24 * time.Hour
 
 	auditSegments    = 16
 	auditPageTimeout = 20 * time.Second
@@ -66,9 +66,7 @@ func (inv *Inventory) audit(ctx context.Context, call func(*inventoryDriver) (in
 	if err != nil {
 		return Audit{}, err
 	}
-	if _, limited := ctx.Deadline(); !limited {
-		d.deadline = time.Now().Add(auditTimeout)
-	}
+	d.allowLongCall()
 	report, err := call(d)
 	if err != nil {
 		return Audit{}, d.explain(err)
@@ -81,6 +79,12 @@ func (inv *Inventory) audit(ctx context.Context, call func(*inventoryDriver) (in
 		audit.ClosedShards = append(audit.ClosedShards, shard.String())
 	}
 	return audit, nil
+}
+
+func (d *inventoryDriver) allowLongCall() {
+	if _, limited := d.ctx.Deadline(); !limited {
+		d.deadline = time.Now().Add(longCallTimeout)
+	}
 }
 
 // list is an inventory.Lister, which scans segments of the table in parallel.

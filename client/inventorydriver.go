@@ -20,6 +20,7 @@ type inventoryDriver struct {
 	state    *inventoryState
 	ctx      context.Context
 	deadline time.Time
+	batch    bool // The call is batch work.
 
 	// These are for a call about a cart. See deadcell.go.
 	cart                inventory.CartID
@@ -42,7 +43,7 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 	if table == inventory.Items {
 		watched = d.state.watchHome(cmd.Ops[0].Key)
 	}
-	c, err := t.prepare(ctx, cmd.Ops, &requestOptions{waitRemote: cmd.WaitRemote, ofInventory: true, finishes: cmd.Finishes})
+	c, err := t.prepare(ctx, cmd.Ops, &requestOptions{waitRemote: cmd.WaitRemote, ofInventory: true, finishes: cmd.Finishes, batch: d.batch})
 	if err == nil {
 		err = t.wait(ctx, c, &answer)
 	}
@@ -53,8 +54,12 @@ func (d *inventoryDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result 
 	for i, item := range answer.Items {
 		result.Items[i] = storedItem(item)
 	}
+	result.Items = answer.Cursor.appendTo(result.Items)
 	if failure, failed := errors.AsType[*Error](err); failed {
 		result.Code, result.Detail = storeCodeOf(failure), failure.Message
+		if failure.Code == codeCanceled && d.ctx.Err() == nil {
+			result.Detail = d.whyEnded(table)
+		}
 		if result.Code == kv.Overloaded || result.Code == kv.Forbidden {
 			d.refusal.Store(failure)
 		}

@@ -105,6 +105,7 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 func check(ctx context.Context, cmd *kv.Command, options *requestOptions) error {
 	cmd.Remote = options.remote
 	cmd.MaxLag = options.maxLag
+	cmd.OfInventory = options.ofInventory
 	if err := cmd.Validate(); err != nil {
 		return invalid(err)
 	}

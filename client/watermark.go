@@ -20,7 +20,7 @@ import (
 //   - If the span has a new standby, the highest that had been seen from its home when the client learned of that. The
 //     client cannot always tell which stream the span was in before, or which spans went with it.
 //
-// See journal/947-remote-reads-across-the-spans-of-a-stream.md.
+// See journal/bugs/947-remote-reads-across-the-spans-of-a-stream.md.
 //
 // It also records each home's clock, after which later writes are ordered.
 type Watermarks struct {

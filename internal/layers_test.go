@@ -33,7 +33,7 @@ type layer struct {
 // The layers, from the top down.
 var layers = []layer{
 	{name: "commands", packages: "/cmd", imports: "deployment certificates transfers tools wiring tasks faults listeners backups core client operations cell protocol values"},
-	{name: "tools", packages: "lab/localfleet lab/testimage lab/workload/checkout lab/workload/carts lab/workload/overload lab/workload/callers lab/drill lab/check/history lab/check/feedcheck jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "deployment builds certificates examples tasks faults backups client operations cell protocol values"},
+	{name: "tools", packages: "lab/localfleet lab/testimage lab/workload/checkout lab/workload/carts lab/workload/overload lab/workload/callers lab/drill lab/check/history lab/check/feedcheck lab/check/momentcheck jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "deployment builds certificates examples tasks faults backups client operations cell protocol values"},
 	{name: "transfers", packages: "transfer", imports: "client values"},
 	{name: "deployment", packages: "deploy", imports: "certificates files core operations cell protocol"},
 	{name: "released data", packages: "lab/released", imports: "tools faults core client cell protocol values"},

@@ -31,13 +31,7 @@ var formatName = regexp.MustCompile(`^[mM]ethod[A-Z]|^format(Version)?$|Format$|
 func TestPinnedFormats(t *testing.T) {
 	f := golden.New(t)
 	defer f.Check()
-	s := &schema{
-		t: t, fileSet: token.NewFileSet(), packages: map[string]*types.Package{},
-		info:     types.Info{Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{}},
-		declared: map[types.Object]ast.Expr{}, signatures: map[types.Object]*ast.FuncType{},
-		reached: map[types.Object]bool{}, lines: map[string]bool{},
-	}
-	s.Import(module + "internal/server/node")
+	s := readNode(t)
 	for _, file := range s.files {
 		s.addRoots(file)
 	}
@@ -64,6 +58,18 @@ type schema struct {
 	signatures map[types.Object]*ast.FuncType
 	reached    map[types.Object]bool
 	lines      map[string]bool
+}
+
+// readNode reads the source of all that a node is built from.
+func readNode(t *testing.T) *schema {
+	s := &schema{
+		t: t, fileSet: token.NewFileSet(), packages: map[string]*types.Package{},
+		info:     types.Info{Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{}},
+		declared: map[types.Object]ast.Expr{}, signatures: map[types.Object]*ast.FuncType{},
+		reached: map[types.Object]bool{}, lines: map[string]bool{},
+	}
+	s.Import(module + "internal/server/node")
+	return s
 }
 
 // Import implements types.Importer. For speed it leaves other modules unresolved, and their types are pinned by name.

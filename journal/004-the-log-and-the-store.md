@@ -1,5 +1,7 @@
 # The log and the store
 
+> **Superseded in part.** Rows reach Pebble through buffers since [300](300-the-store-again.md).
+
 ## The problem
 A node holds many Raft groups. Each needs its entries synced before it acknowledges them, and its state kept somewhere
 that can be read, scanned and copied. In the prototypes, nine tenths of the CPU at high load went to the tree.

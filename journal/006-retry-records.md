@@ -1,5 +1,7 @@
 # Retry records
 
+> **Superseded in part.** The records are in files since [3400](3400-retry-records-in-files.md), and callers' own ids last 12 hours since [5010](5010-own-request-ids.md) and [6020](6020-only-watched-time-frees-an-id.md).
+
 ## The problem
 A retry within 10 minutes must get the first answer, across leaders, restarts and splits. At 100,000 writes/s that is
 60 million records (*derived*), too many for memory. And they must be dropped in the end without letting a late duplicate

@@ -1,5 +1,7 @@
 # Beats and elections
 
+> **Superseded in part.** [630](630-one-election-and-named-successors.md) changed the order of campaigns, and [631](631-a-timeout-that-adapts.md) the fixed timeout.
+
 ## The problem
 A range must have a new leader within about 200 ms of its old one going silent, and an idle node must use under 2% of a
 core, however many ranges it has. Raft's own timers give one or the other.

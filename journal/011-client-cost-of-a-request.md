@@ -1,5 +1,7 @@
 # What a request costs the client
 
+> **Superseded in part.** [610](610-a-client-for-blocking-callers.md) replaced the client's one lock.
+
 ## The problem
 
 The open-loop benchmark must push about 500,000 requests a second through the public client, or it measures the client.

@@ -1,5 +1,7 @@
 # Copysets, balance and the brake
 
+> **Superseded in part.** [3350](3350-one-range-and-one-leader-for-each-copyset.md) changed how many ranges a table has.
+
 ## The problem
 A node pays for each peer: a connection, beats, and smaller batches. The prototypes gained 5 to 50% from fixed triples of
 nodes over random placement. But nodes come and go, and their number is rarely a multiple of three.

@@ -1,5 +1,7 @@
 # Streams
 
+> **Superseded in part.** [3450](3450-a-backfill-by-the-standbys-own-leaders.md) replaced the backfill, and [3451](3451-nodes-of-the-home-watch-quiet-ranges.md) and [3452](3452-workers-carry-a-large-span.md) divide a stream among nodes.
+
 ## The problem
 A standby must show a prefix of the home's log *across ranges*: never an order without the stock change before it. The home
 has no one log. Its ranges split, move and change leaders, the standby's ranges have other bounds, and either side can lose

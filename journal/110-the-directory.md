@@ -1,5 +1,7 @@
 # The directory
 
+> **Superseded in part.** [520](520-a-directory-of-nine.md) replaced the directory's shape.
+
 ## The problem
 Somebody must decide where each span lives, for 27 cells, and may be interrupted at any step. It must also never be needed
 for a request, and never do harm when it comes back knowing less than it did.

@@ -1,5 +1,7 @@
 # Stating the loss
 
+> **Superseded in part.** [3633](3633-a-failover-does-not-wait-twice.md) shortened the wait for leases.
+
 ## The problem
 `--max-loss` must be checked against a bound, before anything is changed. But a bound that is too loose refuses the failover that
 is needed, at the worst moment.

@@ -1,6 +1,6 @@
 # A check of the promises after the second set of fixes
 
-An independent review repeated [the last check](860-a-check-of-the-promises-after-the-first-fixes.md). It recorded what clients sent and got back while real node processes failed under load,
+An independent review repeated [the last check](bugs/860-a-check-of-the-promises-after-the-first-fixes.md). It recorded what clients sent and got back while real node processes failed under load,
 and checked each record against the promises as they stood at 9fe74d7. It tested commit **25c3911**, and says nothing of later commits except where it names one.
 Each scene was played on a fresh seed, two at a time on 8 cores. An odd seed has TLS. No recorder waited more than 0.5 s in all for a core, so no scene was unsure.
 
@@ -17,11 +17,11 @@ Eight further scenes were played 12 times, with 1.9 million calls. No record has
 
 Each bug has an entry of its own.
 
-- **[review-1195](1195-routes-from-before-a-trust.md).** In *given-up*, the stream from a cell stalled for about a minute after `node trust`, and writes that waited for the standby timed out. That breaks P15 and P22.
-- **[review-1261](1261-a-busy-client-never-found-a-restored-cell.md).** In the same record, three Go clients got `unreachable` for some of that cell's keys for 16 s, until the load ended, although the cell was settled. That breaks P22.
+- **[review-1195](bugs/1195-routes-from-before-a-trust.md).** In *given-up*, the stream from a cell stalled for about a minute after `node trust`, and writes that waited for the standby timed out. That breaks P15 and P22.
+- **[review-1261](bugs/1261-a-busy-client-never-found-a-restored-cell.md).** In the same record, three Go clients got `unreachable` for some of that cell's keys for 16 s, until the load ended, although the cell was settled. That breaks P22.
   The check `serves` missed it, because other callers were answered. A stricter form holds each Go client to it. That form failed on this record, and passed on the 32 others to which it applies.
-- **[review-1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md).** In *races*, `cell drain --detach` of a cell that was cut off printed nothing for 6 minutes, and was then killed. No check covers that, so the scene counts as ok. Its fix was not played here.
-- **[review-1252](1252-a-salvage-just-after-a-restore-is-empty.md).** In *home-restored*, a salvage 1 s after the restore gave no error and no `uncertain` notice, and did not list a lost write. It is open.
+- **[review-1251](bugs/1251-a-drain-in-doubt-was-repeated-for-a-day.md).** In *races*, `cell drain --detach` of a cell that was cut off printed nothing for 6 minutes, and was then killed. No check covers that, so the scene counts as ok. Its fix was not played here.
+- **[review-1252](bugs/1252-a-salvage-just-after-a-restore-is-empty.md).** In *home-restored*, a salvage 1 s after the restore gave no error and no `uncertain` notice, and did not list a lost write. It is open.
 
 ## The 33 scenes
 
@@ -65,10 +65,10 @@ All were ok.
 
 ## The eight further scenes
 
-Six were written again from [their descriptions](860-a-check-of-the-promises-after-the-first-fixes.md#the-six-new-scenes), since their code was lost. None of the eight was played at 9fe74d7, so only *given-up* and *home-restored* have been seen to catch a bug. Two are new.
+Six were written again from [their descriptions](bugs/860-a-check-of-the-promises-after-the-first-fixes.md#the-six-new-scenes), since their code was lost. None of the eight was played at 9fe74d7, so only *given-up* and *home-restored* have been seen to catch a bug. Two are new.
 
 - **deep-queue.** Real TCP between east and the other regions passes a link of 2 Mbit/s with a queue of 6 s, under more writes than it can carry. The homes must serve, and each stream must advance by 5 s in 35 s. East is then cut off behind that link, failed over, salvaged and failed back.
-  **The slower stream advanced by only 5 s, so this passed with no margin.** That fits [review-1045](1045-many-ranges-on-a-saturated-link.md), but the cause was not traced.
+  **The slower stream advanced by only 5 s, so this passed with no margin.** That fits [review-1045](bugs/1045-many-ranges-on-a-saturated-link.md), but the cause was not traced.
 - **given-up.** Before the load, all of a cell's ranges move to three nodes, which are given up in favor of old disks of two others. Under load the three return, first while the trusted nodes are down, and then beside them.
 
 | Scene | Commit | Seed | Calls | Verdict |

@@ -1,5 +1,7 @@
 # A bystander remembers what the directory forgot
 
+> **Superseded in part.** Since [3090](3090-whom-a-cold-directory-waits-for.md), a restarted directory waits for failed cells too.
+
 **The problem.** A restored directory learns the present from the cells. It waited for a span's home and followers, reasoning that
 only they can have acted on a decision. But every cell stores every record, and the newest wins a merge.
 

@@ -23,7 +23,7 @@ read is the age of the oldest acknowledged append that it lacks. That is a lower
 
 ## What we got wrong
 - **We expected the hard part to be fencing.** No run ever showed two homes, a lost waiting write or an understated lag. The one
-  system bug was found by a check that was added almost for completeness ([152](152-a-watermark-inside-an-entry.md)).
+  system bug was found by a check that was added almost for completeness ([152](bugs/152-a-watermark-inside-an-entry.md)).
 - **A scene demanded more than is promised.** `directory-down/old-disk` took the directory away a moment after a failover, and
   wanted every key served. A third of the lists (16 of 48) had their standby in the dead cell, so they had lost both grantors,
   and rightly stopped. The scene now waits for new standbys first, and makes the same demand. The promise says this aloud now.

@@ -3,7 +3,7 @@
 Three cells of three nodes and a directory, on one 32-core machine, with 80 ms round trips and 0.1% loss made in user space. The
 machine was shared, at load averages of 100 to 500, so **the times below are upper bounds, and the latencies say little.** Safety
 does not depend on that. [150](150-checking-a-store-that-may-lose-writes.md) has the checks, and
-[152](152-a-watermark-inside-an-entry.md) the one bug that they found.
+[152](bugs/152-a-watermark-inside-an-entry.md) the one bug that they found.
 
 ## A backlog of two minutes
 `cellstone drill backlog --only destroy`: a region's links are capped at 1 Mbit/s, the home is destroyed at 142 s, and failed over.

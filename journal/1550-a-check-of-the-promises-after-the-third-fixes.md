@@ -17,10 +17,10 @@ At b330165 no recorder waited more than 13 s in all for a core.
 
 ## What it found
 
-- **[review-1410](1410-status-advised-a-trust-with-no-copy-left.md).** Two trial runs left no copy of a range in its cell. Status then advised `node trust` for ever, and the command exited 0 and changed nothing.
+- **[review-1410](bugs/1410-status-advised-a-trust-with-no-copy-left.md).** Two trial runs left no copy of a range in its cell. Status then advised `node trust` for ever, and the command exited 0 and changed nothing.
   That fault is beyond the assumptions, and no answer was wrong. The advice has been corrected. No later run lost every copy, so that fix was not seen with real processes, and such a range still does not serve again.
 - The trial runs also showed review-1252, review-1271 and review-1194 with real processes. The same scenes pass after their fixes.
-- In *home-restored-clocks*, the salvage listed five keys under `maybe_deleted`, although that load deletes nothing. [The documents](../docs/cells.md#when-a-cell-goes-back) allow that. No check reads that list.
+- In *home-restored-clocks*, the salvage listed five keys under `maybe_deleted`, although that load deletes nothing. [The documents](../docs/concepts/cells.md#when-a-cell-restarts) allow that. No check reads that list.
 - While a restored home was cut off, a salvage with `--timeout 5s` ended in `unreachable`, with exit code 3. It gave no false list.
 
 ## The 33 scenes at b330165
@@ -74,7 +74,7 @@ Each salvage that exits 0 must list every lost write that the standby had confir
 - **trust-split.** In a cell that stands alone, one disk of a range goes back to before a split, and the other two are wiped. Each node that waits is trusted, at first behind a cut. The usual load begins afterwards.
 - **trust-split-apart.** The same, but the part that split off keeps one good disk, whose writes must survive.
 - **trust-split-fleet.** As *trust-split*, in a fleet, where the range has a standby.
-- **directory-trust** was written again from [its description](860-a-check-of-the-promises-after-the-first-fixes.md#the-six-new-scenes). It has never been seen to fail in this form.
+- **directory-trust** was written again from [its description](bugs/860-a-check-of-the-promises-after-the-first-fixes.md#the-six-new-scenes). It has never been seen to fail in this form.
 
 All were ok at b330165. The calls are those of the usual load.
 

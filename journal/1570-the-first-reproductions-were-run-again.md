@@ -16,7 +16,7 @@ No case said that its bug was still there. Bugs that have only a Go test or a se
 ## Scripts that were out of date
 
 - **identity-3** could not set its scene. None of its seven tries read a key wrongly, but its last step is a failover through a new directory, which needs `cell vouch`
-  since [900](900-a-successor-waits-for-the-ranges.md). A copy with that one command added passed, and all six keys were there after the failover.
+  since [900](bugs/900-a-successor-waits-for-the-ranges.md). A copy with that one command added passed, and all six keys were there after the failover.
 - **load-2** (two cases), **load-3**, **load-6** and one case of **clients-2** speak version 7 of the wire protocol. They were run only as copies that say 8.
 
 ## What was not run
@@ -25,7 +25,7 @@ load-1 and load-4 need 6 and 9 GB of disk, and load-5 needs five quiet cores. lo
 
 ## Later runs
 
-These ran once each, on four cores of a busy machine, against builds with the fix of [1491](1491-floods-with-writes-pass-the-least-memory.md). That fix halves the cache of a node with 256 MiB, which load-1 and load-4 use.
+These ran once each, on four cores of a busy machine, against builds with the fix of [1491](bugs/1491-floods-with-writes-pass-the-least-memory.md). That fix halves the cache of a node with 256 MiB, which load-1 and load-4 use.
 
 | Case | Result |
 | --- | --- |
@@ -38,10 +38,10 @@ These ran once each, on four cores of a busy machine, against builds with the fi
 
 The end of nearly every log was read too, because a script can pass and still show a fault.
 
-- **suspects-4** ended with a status that said that the metadata range did not answer. That was a new bug: [1571](1571-leaders-moved-while-every-disk-was-slow.md).
+- **suspects-4** ended with a status that said that the metadata range did not answer. That was a new bug: [1571](bugs/1571-leaders-moved-while-every-disk-was-slow.md).
 - **cells-2**, in its case for leases, had no second without service by its own measure. But at least one put with a timeout of 500 ms was refused as `no_lease`.
   **That refusal is not explained.** The script prints only the first, and not its time. Five more runs were made with a copy that prints them all, and none had one.
   Three of them had no stalled second. The other two stalled for 20 and 42 s, with timeouts, while another case wrote 3.6 GB on the same four cores. One of
   those stalled before its link was narrowed, so they are put down to the machine.
 - **records-K4** had 5 of 24 Redis reads fail in its first try, which began 5 s after the cut. None failed in the two later tries, and the script judges only the last.
-- **cells-2**, in its case for progress, had streams at 38% and 50% of real time, where the link allows 58% and the script asks for 25%. See [1045](1045-many-ranges-on-a-saturated-link.md).
+- **cells-2**, in its case for progress, had streams at 38% and 50% of real time, where the link allows 58% and the script asks for 25%. See [1045](bugs/1045-many-ranges-on-a-saturated-link.md).

@@ -16,4 +16,4 @@ on a 32-core machine that ran nothing else. Three nodes shared 12 cores, and one
 Every run passed its checks, and callers saw no error at a kill or a pause. The rates overlap, so these runs show no cost in throughput, and we claim no gain.
 
 One kill stalled for 56 ms, which misses the target of 50. Each run has only one kill, at two thirds of its own rate, so three runs cannot tell whether the fixes
-caused that. A rate is also easier to hold for 15 s than for the minute that [the published figures](../docs/performance.md) use, so these do not replace them.
+caused that. A rate is also easier to hold for 15 s than for the minute that [the published figures](../docs/reference/performance.md) use, so these do not replace them.

@@ -1,5 +1,7 @@
 # Eras: outranking what one cell alone remembers
 
+> **Superseded in part.** Since [3090](3090-whom-a-cold-directory-waits-for.md), a restarted directory waits for failed cells too.
+
 **The problem.** [142](142-a-bystander-remembers.md) left a hole. A restored directory does not wait for a cell that has been failed
 over. If that cell is alive, and alone knows the last decision, its record wins the merge when it returns. A story lost an
 acknowledged write that way, with no failover of its span. Two more brought a forgotten epoch back: a promotion, and a move whose

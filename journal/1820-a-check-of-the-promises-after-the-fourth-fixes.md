@@ -21,7 +21,7 @@ The procedure plays such a scene once more. One other scene ran beside most of t
 
 - **review-1821,** which is new, and has entry 1821. In *trust-split-fleet*, a healthy node exited and said to empty its folder, because it had just become a learner of a range that a trust then took back. The later pass of that scene is another order of events, and no evidence about this bug.
 - **review-1417, review-1418 and review-1419** showed with real processes. Ranges stayed unreadable in *last-copy-split* and *last-copy-moved*, and *last-copy-behind* lost 86 writes that a disk had. Each scene passes after the fixes. *last-copy-behind* does not tell review-1418 from review-1419.
-- **A missed target for speed.** One run of `drill overload --only five-times`, with seed 1409797698, completed 62% of the cell's capacity, where the target is 85%. That was not among the [known misses](../docs/performance.md#known-misses).
+- **A missed target for speed.** One run of `drill overload --only five-times`, with seed 1409797698, completed 62% of the cell's capacity, where the target is 85%. That was not among the [known misses](../docs/reference/performance.md#known-misses).
   The cell had 2 cores of a machine that was busy with other work. The cause was not traced, and the drill was not run again.
 
 ## The 33 scenes
@@ -229,7 +229,7 @@ They now write more with each try, up to 6.0 MB. The further review read that ch
 Their claim that the range splits is looser, and is no evidence that `--split-size` is accurate. That is not among the listed promises.
 
 Five runs needed 3.1, 3.1, 3.1, 4.1 and 6.0 MB. In the last, the split came 0.2 s after the scene had given up, and two neighbors without ballast were each listed at over 1 MiB.
-So the estimate seems to share a file's large values among the ranges in that file. The [operations guide](../docs/operations.md) had said that a small range may grow to twice the size, and now says several times.
+So the estimate seems to share a file's large values among the ranges in that file. The [operations guide](../docs/operations/nodes.md) had said that a small range may grow to twice the size, and now says several times.
 
 ### The case of review-1821 again
 
@@ -319,7 +319,7 @@ This is the case of [the last section](#the-case-of-review-1821-again), and the 
 4. It installed the range's snapshot at index 111, and became a voter.
 
 So the error came from the history that the trust gave up, and not from an audit of the replicas' contents. No other error was logged, and no check of the data failed.
-The learner's node had been trusted too, and its later copy was still given up: a trust cannot make a learner lead, as in [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md).
+The learner's node had been trusted too, and its later copy was still given up: a trust cannot make a learner lead, as in [1961](bugs/1961-a-former-learner-erases-the-last-copy-of-a-range.md).
 
 The scene also said that it had missed its premise, because it looks only for the fix of review-1821 or for the exit. So this run is no evidence about that fix. Neither the scene nor `logs` was changed, it was not played again, and its verdict stays broken.
 

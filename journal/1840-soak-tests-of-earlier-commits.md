@@ -1,17 +1,17 @@
 # Soak tests of earlier commits
 
-These results were in docs/promises.md, which describes only the present system. They are listed from the latest to the earliest.
+These results were in docs/promises/README.md, which describes only the present system. They are listed from the latest to the earliest.
 
 `scripts/soak --only simulations` ran 6,482 new seeds on four recent commits, and none failed: 946 at `b9faf14`, 627 at `6a4a501`, 1,798 at `90704be` and 3,111 at `8b2d162`.
 A few fixes came after those.
 
 Before that, it ran 10,714 new seeds on the code of commit `179826e`. None gave a wrong answer. Two failed to make progress in time, because
-a stream was short of memory. Both causes are fixed ([761](761-a-broken-stream-kept-its-memory.md),
-[762](762-a-receiver-short-of-memory-crawled.md)), and both seeds pass.
+a stream was short of memory. Both causes are fixed ([761](bugs/761-a-broken-stream-kept-its-memory.md),
+[762](bugs/762-a-receiver-short-of-memory-crawled.md)), and both seeds pass.
 
 **The last check on separate machines had one failure:** an overloaded node with a full disk ended 29 calls
 as `overloaded` or `timeout` ([595](595-the-promises-on-separate-machines.md#run-6-an-overloaded-node-on-a-full-disk)).
-Writes now give way to reads there ([1107](1107-refused-writes-crowded-out-reads.md)). That was tested on one machine only.
+Writes now give way to reads there ([1107](bugs/1107-refused-writes-crowded-out-reads.md)). That was tested on one machine only.
 
 An earlier soak test ran 24,300 new seeds at commit `839b54a`, on twelve machines. None failed.
 
@@ -23,7 +23,7 @@ An earlier soak test ran 24,300 new seeds at commit `839b54a`, on twelve machine
 | A cell with jobs | 3,608 |
 | A fleet with jobs | 896 |
 
-The run before it had four failures in 20,712 seeds. [Their two causes](599-what-the-last-soak-found.md) are fixed in that commit.
+The run before it had four failures in 20,712 seeds. [Their two causes](bugs/599-what-the-last-soak-found.md) are fixed in that commit.
 At the earlier commit `d711d9c`, `scripts/soak --only drills` played 102 scenarios on new seeds, and all passed. There was no time for the other 49.
 
 ## 11,436 seeds at `73966f1`
@@ -32,8 +32,8 @@ This run came after all those above. `scripts/soak --only simulations` ran for 5
 
 | Simulation | Seed | What it was |
 | --- | --- | --- |
-| A cell with jobs | 559988768754 | A bug: [2360](2360-a-refilled-replica-caught-up-only-in-memory.md). |
-| A cell | 559988773545 | A bug: [2361](2361-a-learner-was-dropped-while-its-snapshot-was-installed.md). |
+| A cell with jobs | 559988768754 | A bug: [2360](bugs/2360-a-refilled-replica-caught-up-only-in-memory.md). |
+| A cell | 559988773545 | A bug: [2361](bugs/2361-a-learner-was-dropped-while-its-snapshot-was-installed.md). |
 | A cell | 559988777746 | A false alarm, described below. |
 | A cell | 559988778358 | The search for a linearization ran out of its minute. |
 | A cell with slow machines | 559988776971 | The same. |
@@ -43,7 +43,7 @@ The last two were run once more with a limit of 12 minutes, to get a verdict, an
 The false alarm said that a write was answered when only its leader had synced it. The checker looks for a write's bytes in what each node syncs. A follower did sync them, but the simulation had just flipped a bit in them.
 The simulated disk now shows the checker the bytes as they were written, and still stores the damaged ones. With only that change, the seed passes at `73966f1`. A write that is not synced is shown to nobody, as before.
 
-The soak test lacked the generators of restored, old and empty disks. A seed of one of those showed [2362](2362-an-old-home-that-never-pulled-was-freed.md), and it now runs all five.
+The soak test lacked the generators of restored, old and empty disks. A seed of one of those showed [2362](bugs/2362-an-old-home-that-never-pulled-was-freed.md), and it now runs all five.
 
 ### Review of that change
 

@@ -27,7 +27,7 @@ once the cores are full, because we had no larger machine to compare with.
 
     taskset -c 0-17 go run -C bench . --case big --systems cellstone --top-rate 110000
 
-This is the case that [load-4](1086-a-node-outgrew-its-memory.md) failed. It ran once, with the default build. Each node was in a cgroup of 1 GiB, page cache included. Other tests were using the same cores,
+This is the case that [load-4](bugs/1086-a-node-outgrew-its-memory.md) failed. It ran once, with the default build. Each node was in a cgroup of 1 GiB, page cache included. Other tests were using the same cores,
 so its latencies say little.
 
 - It loaded 30,766,242 orders, or 10.7 GB, in 164 s. Each node then had 12.3 GB on its disk.

@@ -34,7 +34,7 @@ The check of the promises saw one overloaded cell complete only 62% of its capac
 | `2e60468`, on a busy machine | 59,526 | **62** |
 | A commit shortly before `f931ed2`, on a busy machine | 37,384 | **84** |
 
-The miss is older than the fixes. On each quiet host it comes in the runs whose search found a high capacity, so the three passes at `a54f9fe` do not show that it is gone. It is open, as [review-1893](1893-an-overloaded-cell-completes-too-little.md).
+The miss is older than the fixes. On each quiet host it comes in the runs whose search found a high capacity, so the three passes at `a54f9fe` do not show that it is gone. It is open, as [review-1893](bugs/1893-an-overloaded-cell-completes-too-little.md).
 On the second host, the cell completed 25,419, 28,767 and 24,151 writes a second during the surge before the fixes, and 23,221, 29,698 and 23,782 after them. Every one of these runs passed its checks of safety and recovery.
 
 Nine more runs, at `3525c07`, `2e60468` and `f931ed2`, failed and gave no figure. In the six whose output we kept, the drill's tasks were denied permission to run the copy of the program that it puts in the temporary folder.

@@ -18,7 +18,7 @@ What is left when the one process above a task gets SIGKILL, and there is no nod
 | **Two subreapers, each watching the other** | Nothing, unless both die at once | | A second process |
 
 We built the last, with the pipe behind it for when both die, and behind that a sweep by the node: by cgroup, or else by a variable in the environment.
-The namespace and `ptrace` were not measured. `docs/tasks.md` has what holds in each case, including the one hole.
+The namespace and `ptrace` were not measured. `docs/jobs/tasks.md` has what holds in each case, including the one hole.
 
 We also left out a kernel timer that sends SIGKILL to the supervisor at the deadline. It would cover both processes being paused. But it would also kill
 the tasks of a machine that a drill has frozen with SIGSTOP, which a really frozen machine does not do, and then no drill could make a zombie to try the store's fence with.

@@ -1,5 +1,7 @@
 # What a task may reach
 
+> **Superseded in part.** Each run has a user of its own since [800](bugs/800-a-user-id-and-a-pid-namespace-for-each-run.md).
+
 ## The problem
 On a root node a task runs as `nobody`, and must not read the node's data. Yet its work folder lies inside the data folder, which often lies
 inside `/root` or a test's private folder.
@@ -32,4 +34,4 @@ The tests of package `runner` really ran on:
 | v1 (Linux 7.3) | Limits held | No right to write; no limits |
 | v2 (Linux 6.1, in an emulator) | Limits held | Limits held, in a delegated group |
 
-The lines for systemd in `docs/tasks.md` follow its manual, and were not run. A test of the parser found that a cgroup outside our namespace (`/../a`) was taken for `/a`.
+The lines for systemd in `docs/jobs/tasks.md` follow its manual, and were not run. A test of the parser found that a cgroup outside our namespace (`/../a`) was taken for `/a`.

@@ -8,7 +8,7 @@ the review also played three further scenes on those cores to save time, which m
 
 ## What it found
 
-- **[review-2363](2363-a-watermark-passed-a-write-after-a-receiver-restarted.md), which is new.** In *backlog* and *clocks*, remote reads lacked writes up to their stated watermark, just after a receiver had restarted.
+- **[review-2363](bugs/2363-a-watermark-passed-a-write-after-a-receiver-restarted.md), which is new.** In *backlog* and *clocks*, remote reads lacked writes up to their stated watermark, just after a receiver had restarted.
 - **Lost jobs at a restored home, which is new.** A home went back to disks from a time when it had no standby, and accepted jobs while it was cut off. All 17 were lost when it handed its jobs over, in each of two runs of *restored-alone*. Commit d934135e makes it refuse them.
 - **review-2100 was easier to reach than its entry said.** With a full list of former followers, one abandoned failover was enough if the home's leader had not changed. An even seed of *forgotten-home* lost 8 jobs in that way.
 - **Eight known bugs showed with real processes** at 73966f1b: review-1780, 1860, 1901, 1961, 2061, 2100 and 2101, and suspects-10.

@@ -1,7 +1,7 @@
 # What the fifth set of fixes cost
 
-We compared `73966f1` with `738eab5`, which has the fixes that touch every write: [1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md), [1893](1893-an-overloaded-cell-completes-too-little.md),
-[1901](1901-a-standby-missed-a-restore-that-was-undone.md), [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) and [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md).
+We compared `73966f1` with `738eab5`, which has the fixes that touch every write: [1860](bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md), [1893](bugs/1893-an-overloaded-cell-completes-too-little.md),
+[1901](bugs/1901-a-standby-missed-a-restore-that-was-undone.md), [1961](bugs/1961-a-former-learner-erases-the-last-copy-of-a-range.md) and [2100](bugs/2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md).
 Each commit ran three times, in turn, on a 32-core machine that ran nothing else.
 
     go run -C bench . --systems cellstone --modes blocking --start-rate 90000 --probe 1s --duration 20s --faults kill,pause

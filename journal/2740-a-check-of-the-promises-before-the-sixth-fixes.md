@@ -5,10 +5,10 @@ and checked each record against the promises as they stood at 9fe74d7. Every run
 
 ## What it found
 
-- **[review-2742](2742-a-restored-home-beside-a-former-standby-loses-writes.md), which is new, and loses data.** A restored home got leases from a former standby, and acknowledged 180 puts to spans that had moved. They were neither kept nor listed.
-- **[review-2741](2741-a-restart-beside-a-lagging-full-disk-stops-reads.md), which is new.** With all disks full, the restart of one node stopped all reads until space was freed.
-- **[review-2743](2743-a-failed-home-beside-its-restored-heir-loses-jobs.md), which is new, and loses jobs.** In the schedule of review-2742, a failed-over cell accepted 8 jobs that the fix of review-2381 does not replay.
-- **[review-2744](2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md), which is new.** The fix of clients-5 gives a Redis client only 2 s to take its replies.
+- **[review-2742](bugs/2742-a-restored-home-beside-a-former-standby-loses-writes.md), which is new, and loses data.** A restored home got leases from a former standby, and acknowledged 180 puts to spans that had moved. They were neither kept nor listed.
+- **[review-2741](bugs/2741-a-restart-beside-a-lagging-full-disk-stops-reads.md), which is new.** With all disks full, the restart of one node stopped all reads until space was freed.
+- **[review-2743](bugs/2743-a-failed-home-beside-its-restored-heir-loses-jobs.md), which is new, and loses jobs.** In the schedule of review-2742, a failed-over cell accepted 8 jobs that the fix of review-2381 does not replay.
+- **[review-2744](bugs/2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md), which is new.** The fix of clients-5 gives a Redis client only 2 s to take its replies.
 - **review-2381 and review-2520 showed with real processes.** After their fixes, the same seeds lost none of the restored cell's jobs and no delete.
 
 ## The 33 saved scenes
@@ -91,7 +91,7 @@ Two are new. Both use a simple load of orders, and start the recorder only after
 - The two runs of *restored-deletes* with seed 310 were of early versions, and are no evidence. In the first, the deletes went to the new home. In the second, their spans still had standbys, and the restored home rightly refused them. Two more runs of the first version were stopped. Their idle fleets were left running by mistake, so the later runs shared their cores with those too.
 - With seed 4182, all 60 acknowledged deletes were undone and not listed. With seed 7731 the spans had stayed, and all 60 were kept.
 - *restored-jobs* lost all 18 jobs that were accepted after the restore, and the 180 orders of review-2742.
-- *forgotten-home* now vouches for the home before its abandoned failover, as the stories do since [2420](2420-an-abandoned-failover-undid-a-move.md). It proved its premises, and lost no job and no order that had waited. Its last seconds shared the cores with the scripts below.
+- *forgotten-home* now vouches for the home before its abandoned failover, as the stories do since [2420](bugs/2420-an-abandoned-failover-undid-a-move.md). It proved its premises, and lost no job and no order that had waited. Its last seconds shared the cores with the scripts below.
 
 ### After the first of those fixes, at c95c0a19
 
@@ -118,7 +118,7 @@ The two new scenes were played again on the seeds that had failed. The others ar
 ## The first reproductions
 
 The 113 light cases of [1570](1570-the-first-reproductions-were-run-again.md) were run at fa08224a, eight at a time on 8 cores. 111 passed. As before, the cases that use the wire protocol directly ran as copies that speak its present version.
-The copy of identity-3 demands that the failover is refused, and then vouches, as in [900](900-a-successor-waits-for-the-ranges.md). No check was loosened. Only its log and those of the two cases below were read.
+The copy of identity-3 demands that the failover is refused, and then vouches, as in [900](bugs/900-a-successor-waits-for-the-ranges.md). No check was loosened. Only its log and those of the two cases below were read.
 
 - **clients-5** said that its bug was there. That is review-2744.
 - **clients-2** gave no verdict in one case, because the node closed a connection of the script's flood while the script was still sending. Why it did so was not traced. In one more run, on less busy cores, the case passed.

@@ -6,7 +6,7 @@ It recorded what clients sent and got back while real node processes failed unde
 ## What it found
 
 - **No check of the data failed** at either commit.
-- **[review-2751](2751-a-node-that-starts-behind-leaves-a-write-in-doubt.md) is new, and open.** A node that started a year behind left one Redis write in doubt, for the date of its request ID.
+- **[review-2751](bugs/2751-a-node-that-starts-behind-leaves-a-write-in-doubt.md) is new, and open.** A node that started a year behind left one Redis write in doubt, for the date of its request ID.
 - **The cases that first showed review-2520, 2741, 2742 and 2743 are ok** at 887db0b1.
 - **The second run is weak evidence for the promises that rest on time.** Most of its scenes were unsure.
 
@@ -52,7 +52,7 @@ All 33 saved scenes were played on fresh seeds, three at a time. These 33 runs h
 | task-disks | 651496419 | 73,355 | 7 | 0 | ok |
 | tasks | 393034712 | 97,576 | 7 | 0 | ok |
 
-- *full-disks* is [review-2741](2741-a-restart-beside-a-lagging-full-disk-stops-reads.md), which was still open. All 96 ledgers answered no read for the 10 s that were checked after the restart.
+- *full-disks* is [review-2741](bugs/2741-a-restart-beside-a-lagging-full-disk-stops-reads.md), which was still open. All 96 ledgers answered no read for the 10 s that were checked after the restart.
 - In *backlog*, the fleet did not settle within 150 s, during which the recorder waited 89 s for a core. A new standby's backfill advanced slowly, and ended after 233 s. The fleet then settled unaided.
 - Replays of *backlog* and *chaos* were stopped without a verdict, to make room for the second run. The other unsure scenes were not played again.
 

@@ -1,7 +1,7 @@
 # What all the fixes cost in the end
 
-We compared `9fe74d7`, which has none of the fixes from entry 700 on, with `a661ca9f`. That has every fix that touches an ordinary read or write, [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) and
-[2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) included. The later fixes concern restores, trusts, failovers, full disks and planned stops, and were not measured.
+We compared `9fe74d7`, which has none of the fixes from entry 700 on, with `a661ca9f`. That has every fix that touches an ordinary read or write, [2520](bugs/2520-a-restored-home-with-no-standby-is-not-fenced.md) and
+[2540](bugs/2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) included. The later fixes concern restores, trusts, failovers, full disks and planned stops, and were not measured.
 Each commit ran three times, in turn, on a 32-core machine that ran nothing else. Three nodes shared 12 cores, and one blocking client had the other 20.
 
     go run -C bench . --systems cellstone --modes blocking --start-rate 90000 --probe 1s --duration 60s --faults kill,pause

@@ -4,7 +4,7 @@ A process cannot tell a restore of old disks from a power cut. Until now a resto
 provisional job requests, map stamps, and copies that were set aside. Each review of that code found more cases. The open bugs went from 14 to 25, and six of them lost data.
 Even with every link up, a restored home answered from its old disks.
 
-So a range that may be on old disks now waits, and there is nothing to repair. [cells.md](../docs/cells.md#when-a-cell-goes-back) has the four rules.
+So a range that may be on old disks now waits, and there is nothing to repair. [cells.md](../docs/concepts/cells.md#when-a-cell-restarts) has the four rules.
 **A further finding of this kind is fixed by tightening one of those rules, and never by a mechanism that repairs afterwards.**
 [3001](3001-what-a-power-cut-costs.md) has the cost, and [3002](3002-stories-that-demanded-service-from-a-cold-range.md) the tests that were replaced.
 
@@ -23,7 +23,7 @@ An exhaustive model, of one span, three or four cells and one write, has a faili
 | Option | Why it lost |
 | --- | --- |
 | The directory's word is enough | It knows who the home is, but not what the home wrote. A home answers without an acknowledged write after five steps. |
-| The standby's word is enough | It may have been replaced without hearing of it, or have been restored too ([2920](2920-both-ends-of-a-move-are-restored.md)). |
+| The standby's word is enough | It may have been replaced without hearing of it, or have been restored too ([2920](bugs/2920-both-ends-of-a-move-are-restored.md)). |
 | Do not wait for a failed cell | It may have come back, and be the real standby. |
 | A cold directory may confirm | It may have been restored with the home. |
 | One cell stores a fence | That cell is restored, and all the others then confirm the old home. |
@@ -40,8 +40,8 @@ An exhaustive model, of one span, three or four cells and one write, has a faili
 Compare a power cut at time t with a run that goes on, and then restores some parties to t. If those hear only parties that have stored nothing since t, the two runs look the same to them.
 They must recover in the first, so they serve in the second. [The assumptions](../docs/promises/assumptions.md#what-no-rule-can-detect) list the cases.
 
-The same argument forces the double faults of [P20](../docs/promises/p20-independent-cells.md). Two cells that restart while the directory is down cannot tell that from a restore of both ends of a move. There the data wins.
-[2520](2520-a-restored-home-with-no-standby-is-not-fenced.md#why-no-fence-is-possible) had concluded that no fence was possible. That took for granted that a cell must serve after a power cut even while it reaches nobody.
+The same argument forces the double faults of [P20](../docs/promises/cells.md#p20-cells-are-independent). Two cells that restart while the directory is down cannot tell that from a restore of both ends of a move. There the data wins.
+[2520](bugs/2520-a-restored-home-with-no-standby-is-not-fenced.md#why-no-fence-is-possible) had concluded that no fence was possible. That took for granted that a cell must serve after a power cut even while it reaches nobody.
 
 ## What we guessed wrong
 

@@ -1,5 +1,7 @@
 # Letting requests gather
 
+> **Superseded** by [3300](3300-paced-rounds.md).
+
 ## The problem
 Thirty nodes held 4,813 writes/s on 20 cores. Every frame from a client began a round of replication, and a round costs the same
 syncs, system calls and wake-ups whether it carries one request or a hundred. A fixed delay would cure that, and tax a lone client.

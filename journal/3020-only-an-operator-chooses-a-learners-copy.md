@@ -2,7 +2,7 @@
 
 ## The problem
 
-Since [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md), any trust made a leaderless learner stand, and each voter guessed whether to yield. Five fixes refined the guess, with the range's clock, the names of
+Since [1961](bugs/1961-a-former-learner-erases-the-last-copy-of-a-range.md), any trust made a leaderless learner stand, and each voter guessed whether to yield. Five fixes refined the guess, with the range's clock, the names of
 256 past leaders, the last term followed, and evidence of having lost nothing. Four bugs stayed open: 2640, 2641, 2841 and 2842. The entries for 2641 and 2842 show pairs of runs with the same disks and opposite right answers.
 
 ## The options

@@ -1,6 +1,6 @@
 # The deployment guide, on separate machines
 
-We followed [the guide](../docs/deploy.md) on thirteen machines, with TLS and host names: first the fleet of three cells, and then a lone cell of six. On the fleet
+We followed [the guide](../docs/operations/deploy.md) on thirteen machines, with TLS and host names: first the fleet of three cells, and then a lone cell of six. On the fleet
 we ran checkout and made a backup. We restored that into the lone cell, ran a job there, and drained and removed a node.
 
 **One thing tripped us.** With `listen: NAME:7400` and no `advertise`, a node took the address that the name resolved to, so its certificate lacked the name. Our own

@@ -1,12 +1,12 @@
 # The cases at full size
 
-[The tables](../docs/performance.md) have the latest runs. This is what went wrong on the way.
+[The tables](../docs/reference/performance.md) have the latest runs. This is what went wrong on the way.
 
 ## A node outgrows its memory
 `big` holds each node to 1 GiB with a cgroup, and loads 10 GiB. The first 20 GB of the three copies took a minute and a half, and the next 16 took six more. Then the kernel
 killed two nodes half a minute apart, each with 1,025 MiB of its own, and the cell had no majority. So `--memory` does not bound all that grows with the
 data, whatever 300 says. We have no profile yet. The suspects are the filters and the indexes of tables and blob files. No smaller run had shown it.
-The cause was neither: see [1086](1086-a-node-outgrew-its-memory.md).
+The cause was neither: see [1086](bugs/1086-a-node-outgrew-its-memory.md).
 
 ## Searches that we cut short
 We gave etcd's search 190 s, and then 300. A hold that fails late costs most of a minute, and etcd's probes pass at rates well above what it can hold, so all six

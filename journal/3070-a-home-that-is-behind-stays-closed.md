@@ -74,7 +74,7 @@ Each demanded that a restarted or restored home serve without its standby's word
 | `AReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver`, `AReplacedStandbyIsFreedThoughItsHomeRestartsBeforeItReports`, `TheSalvageOfAnUncheckedStandbySaysWhichCellItWaitsFor` | They share that scene, and are otherwise unchanged. | |
 | `ASilentStandbyIsFreedThoughItHadNotAcknowledgedSeveralLeaders` | New leaders come from restarting only the leader. It waits 5 s for the home's figure, which now comes after the replacement. | The history must still name three leaders, and the copy must go unaided. |
 | `AReplacedStandbyIsKeptThoughItsFailedOverHomeIsRestoredAgain` | The failover passes `OthersStopped`, since only one cell answers, and `Partial`, since other adopted spans may have no standby yet. | It now checks that the watched span was promoted. |
-| `AReplacedStandbyIsFreedOnceAnotherCopyHasItsWrites`, the case "the home is failed over" | `AReplacedStandbyIsKeptUntilItIsForgottenIfItsSuccessorIsPromotedWithoutItsWrites` | It required the very erasure that lost a write in [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md). The copy must now stay, list just the write and the delete, and go when it is forgotten. |
+| `AReplacedStandbyIsFreedOnceAnotherCopyHasItsWrites`, the case "the home is failed over" | `AReplacedStandbyIsKeptUntilItIsForgottenIfItsSuccessorIsPromotedWithoutItsWrites` | It required the very erasure that lost a write in [2902](bugs/2902-a-failed-over-home-vouches-for-a-replaced-standby.md). The copy must now stay, list just the write and the delete, and go when it is forgotten. |
 | `AWriteThatReachedAReplacedStandbyIsKeptByTheCopyThatOvertookItsSuccessor` | Refusal and adoption follow the restore. The third copy now frees the old standby only once it is the standby itself. | The restore still comes the moment that the old copy is freed. |
 
 `TestStoryAReplacedStandbyIsKeptThoughARestoreOfItsHomeIsUndone` is unchanged but for allowing a span with no standby, since its failovers now adopt the home.

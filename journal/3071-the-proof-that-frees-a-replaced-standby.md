@@ -5,7 +5,7 @@
 A standby that is replaced may have writes that no other follower has. No copy may be erased without proof that another has its writes, and yet an ordinary drain must free it with no operator.
 
 The directory used to decide from reports. It took a provisional figure from the home, guessed whether the home could have gone back since, and later took a final figure. Each late or stale report needed a guard of its own:
-[1741](1741-a-late-report-freed-a-standby.md), [2221](2221-a-final-figure-from-another-history.md), [2480](2480-a-report-from-before-a-trust-freed-a-standby.md), [2901](2901-two-more-copies-that-were-freed-too-soon.md) and [2903](2903-a-failover-erased-a-final-figure.md). [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md) was still open.
+[1741](bugs/1741-a-late-report-freed-a-standby.md), [2221](bugs/2221-a-final-figure-from-another-history.md), [2480](bugs/2480-a-report-from-before-a-trust-freed-a-standby.md), [2901](bugs/2901-two-more-copies-that-were-freed-too-soon.md) and [2903](bugs/2903-a-failover-erased-a-final-figure.md). [2902](bugs/2902-a-failed-over-home-vouches-for-a-replaced-standby.md) was still open.
 
 ## The decision
 

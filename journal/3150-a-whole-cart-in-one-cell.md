@@ -20,7 +20,7 @@ These figures are from a simulation made for the design, which is not in the rep
 | New in the core | One condition | Intents, transaction records, recovery | A coordinator |
 
 We chose 1. Design 2 needs all of its transfers and changes every read path, for five points of locality over two shards a cell. Design 3 contains no failure, and can oversell unless it waits for standbys.
-The idea follows O'Neil's escrow, Balegas's bounded counters and TigerBeetle's pending transfers. [The format](../docs/formats/inventory.md) has the protocol.
+The idea follows O'Neil's escrow, Balegas's bounded counters and TigerBeetle's pending transfers. [The format](../internal/model/inventory/FORMAT.md) has the protocol.
 
 Its limits:
 

@@ -40,7 +40,7 @@ A story now runs only the commands that the waits name. The map does not show a 
 ## An adoption is stored by one cell
 
 The home needs no lease afterwards. If the other cells miss the adoption, the directory is restored, and an operator fails over the live home, the span has two homes. That was among the operator's mistakes that
-[recovery.md](../docs/recovery.md#what-it-cannot-know) lists, but the page did not say that an adoption counts. It does now, and a story checks that the home's keys are listed.
+[recovery.md](../docs/operations/recovery.md#the-directory-has-forgotten-a-decision) lists, but the page did not say that an adoption counts. It does now, and a story checks that the home's keys are listed.
 The story's first draft also expected a delete, which is not listed: a home with no follower keeps no record of one, and the page promises only last values.
 To wait for a second cell would close it in fleets of three or more. But a home is adopted unasked just when another cell is lost, so that needs its own `--others-stopped`. It was built later: see [3175](3175-two-cells-store-an-adoption.md).
 

@@ -34,6 +34,6 @@ Two more stories cover the ways in which the wait ends.
 
 The first version of `cell adopt` waited 5 s for a home that could not open, which outlasted the simulated operator's call. It now answers at once if no other cell does.
 
-The model ([3093](3093-a-model-of-restarts-and-restores.md)) still adopts in one step, so it does not check this rule. The hole remains in a fleet of two, and after a false `--others-stopped`; [recovery.md](../docs/recovery.md#what-it-cannot-know) says so.
+The model ([3093](3093-a-model-of-restarts-and-restores.md)) still adopts in one step, so it does not check this rule. The hole remains in a fleet of two, and after a false `--others-stopped`; [recovery.md](../docs/operations/recovery.md#the-directory-has-forgotten-a-decision) says so.
 
 By reading, a span also stays closed if the directory dies between an adoption and the second cell's answer, until the directory is back. That is like a move (suspects-10), and has no test.

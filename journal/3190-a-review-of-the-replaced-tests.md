@@ -7,7 +7,7 @@ This review read the whole diff of every test, checker, drill and golden story s
 
 | Test | What it let through | Now |
 | --- | --- | --- |
-| `TestALongLoadOfCountersIsNotRefused` (review-1185) | It was unchanged, but it sends lines of text, and [the fix](3133-dating-commands-on-a-full-socket.md) goes by just that. An encoded file is still partly refused, and so is a client that ignores held replies. The known issue had named both. | It has three cases. The encoded one is marked, and the known issue is back. |
+| `TestALongLoadOfCountersIsNotRefused` (review-1185) | It was unchanged, but it sends lines of text, and [the fix](bugs/3133-dating-commands-on-a-full-socket.md) goes by just that. An encoded file is still partly refused, and so is a client that ignores held replies. The known issue had named both. | It has three cases. The encoded one is marked, and the known issue is back. |
 | The end of every run in which a cell went back | The simulated operator adopted any cell, so a home that was closed for no reason would have been reopened unnoticed. Only the generators guarded against that. | A run fails if a cell that has lost nothing is adopted, unless the directory was restored. |
 | `TestAdoptionInFleetSeeds` | After seed 3 failed, it stopped comparing any of the range's replicas from before the adoption. The failure was the observer's: it held a term that the adoption gave up against the adopted copy. | Only that comparison is excused. Replicas of one trust epoch must agree. |
 | The first invariant of the [model](3093-a-model-of-restarts-and-restores.md) | It excused the latest home in any earlier epoch, even if another cell had been the home in between. | It excuses only epochs that adoptions began. CI's searches still hold. |

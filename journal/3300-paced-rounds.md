@@ -1,5 +1,7 @@
 # Paced rounds
 
+> **Superseded in part.** [6511](6511-pacing-by-need.md) shortens the tick on a node with time to spare.
+
 ## The problem
 
 A node began a round of replication as soon as a request arrived and it had room. So 30 nodes used 9.3 cores for 20,000 writes a second, in entries of 1.6 writes. Any saving bought more rounds, and freed no cores.
@@ -12,7 +14,7 @@ Ten copysets with a round every 8 ms have a floor of 32 µs a write at 20,000 wr
 
 ## The decision
 
-`rounds.Pacer` tells the node and the simulation when to take requests. [The architecture](../docs/architecture.md#goroutines) has its rules. The hard part is to know whether a wait will bring more requests.
+`rounds.Pacer` tells the node and the simulation when to take requests. [The architecture](../docs/concepts/architecture.md#the-path-of-one-write) has its rules. The hard part is to know whether a wait will bring more requests.
 
 | Option | Verdict |
 | --- | --- |

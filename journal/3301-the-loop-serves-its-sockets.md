@@ -10,7 +10,7 @@ With [paced rounds](3300-paced-rounds.md), 30 nodes still used 6 cores for 20,00
 | --- | --- |
 | Run each connection's reader as a coroutine of the loop | An earlier trial did. But readers wait for frame memory, for permits and for slow clients, and any such wait would stop the node. |
 | Rewrite the readers as state machines | Not built. Every memory limit would be written twice. |
-| **The loop does only what cannot wait, and leaves the rest to the goroutine** | Chosen. [The architecture](../docs/architecture.md#goroutines) has the division. The limits stay where they were. |
+| **The loop does only what cannot wait, and leaves the rest to the goroutine** | Chosen. [The architecture](../docs/concepts/architecture.md#the-path-of-one-write) has the division. The limits stay where they were. |
 
 Clients are still decoded on their own goroutines, which costs a leader about three wake-ups a tick. It keeps decoding off the loop, and lets rows be read ahead within the same tick.
 Injected network faults keep working, because a link with a rule takes nothing from `TryWrite`. TLS records that a socket does not take stay in the connection, and its next write sends them first.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Beside a greedy table, other tables kept as little as 83% of their traffic ([1893](1893-an-overloaded-cell-completes-too-little.md)). [Paced rounds](3300-paced-rounds.md) also leave requests in sockets, where admission cannot count them.
+Beside a greedy table, other tables kept as little as 83% of their traffic ([1893](bugs/1893-an-overloaded-cell-completes-too-little.md)). [Paced rounds](3300-paced-rounds.md) also leave requests in sockets, where admission cannot count them.
 
 ## The decisions
 

@@ -1,5 +1,7 @@
 # Retry records go in files, and their index stays in Pebble
 
+> **Superseded in part.** [6500](6500-own-ids-in-sorted-runs.md) says where callers' own ids go.
+
 - Date: 2027-01-08. Status: current.
 - Winner: `f878e90d`. The other options were not built.
 - Repeat: `go test ./internal/storage/store -run - -bench Checkout -benchtime 8000000x`

@@ -1,6 +1,8 @@
 # Filters that survive a restart
 
-- Date: 2027-01-08. Status: current. It replaces the designs of [672](672-a-restarted-node-that-led-too-soon.md) and [1087](1087-some-replicas-got-no-filter.md).
+> **Superseded in part.** [3841](3841-a-search-skips-tables.md) replaced the two ways to search.
+
+- Date: 2027-01-08. Status: current. It replaces the designs of [672](bugs/672-a-restarted-node-that-led-too-soon.md) and [1087](bugs/1087-some-replicas-got-no-filter.md).
 - Winners: `19ad464b`, and `8bff41ff`. The other options were not built.
 - Repeat: `go test ./internal/storage/store -run - -bench Restart`, and `CELLSTONE_SOAK=1 go test -tags e2e -v ./internal/lab/knownbug/reproduce -run TestScripts/load-5`
 

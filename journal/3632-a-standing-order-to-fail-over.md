@@ -1,5 +1,7 @@
 # A standing order to fail over
 
+> **Superseded in part.** [6770](6770-the-standing-order-at-the-peak.md) changed when the order holds back.
+
 ## The problem
 
 A dead cell's keys took no writes until a person acted. Loss must stay an operator's choice, so the operator makes that choice in advance, with a limit and an expiry.

@@ -16,7 +16,7 @@ Each of the 11 new checks noticed a fault that was planted in a record.
 2. **A shard that never reopened (fixed in 536d3b1f).** A cell restarted on its own disks while its standby was dead, and the standby was failed over.
    The directory adopted the restarted cell's spans, which closed its own shard for good.
 3. **Open: that shard is still closed until the dead cell returns.** So after a power cut to a fleet of two, the cell that comes back places no cart.
-   docs/inventories.md describes the state, but docs/carts.md says that other cells' carts go on. The scene was left as it was, and fails. A repair was not tried.
+   docs/operations/inventories.md describes the state, but docs/applications/carts.md says that other cells' carts go on. The scene was left as it was, and fails. A repair was not tried.
 4. **Open: one past overload can stop the standing order.** A cell that refused load on a starved machine kept that rate as its measured capacity, which is remembered for a day or two.
    The order then left a frozen cell alone, with `no_room`, for all the 61 s that the scene waited. That is as documented, but an operator is unlikely to expect it.
 

@@ -9,7 +9,7 @@ It covered the shorter wait of a failover, the standing order, partitions, watch
 | The long wait had also given a standby's range time to elect a leader and be audited. After 2.5 s, a failover promoted a range that had none, and stated a loss of 9 s. The range came back from an old disk, and an older write that had waited for its standby was lost, and in no salvage. | The wait is short only once every range of the standbys has answered a probe, and their receivers have reported since. | `TestStoryAFailoverOfALongSilentCellWaitsForARangeWithNoLeader` |
 | A span that had split got workers before the standby's range had split too. That range refused their shipments, and after 5 s a sound standby was called damaged. | A span is divided only if no range reaches beyond it. | `TestStoryAStandbyHasNoGapThoughItsRangesSplitLongAfterTheirSpan` |
 | A successor skipped a partition whose rows were ahead of the head, and so had no receipts for its last segment. A copy that had lost just that segment passed every audit. | A partition's head has the receipts of the segment before. Rows that are further ahead count as a gap. | `TestAGapIsFoundThoughAWorkerHasStoredALaterSegment` |
-| A worker whose map had given a copy up left its shipments out, and called them applied. The receiver had an older map, and stated a lag of 0.2 s after 2 s. This was [2623](2623-the-lag-left-out-a-replaced-standby.md) again, between two nodes. | The worker fails the commitment. | `TestTheLagCountsACopyThatOnlyAWorkerKnowsToBeGivenUp` |
+| A worker whose map had given a copy up left its shipments out, and called them applied. The receiver had an older map, and stated a lag of 0.2 s after 2 s. This was [2623](bugs/2623-the-lag-left-out-a-replaced-standby.md) again, between two nodes. | The worker fails the commitment. | `TestTheLagCountsACopyThatOnlyAWorkerKnowsToBeGivenUp` |
 
 ## What held
 

@@ -1,5 +1,7 @@
 # The records of undated request IDs leave Pebble
 
+> **Superseded** by [6110](6110-own-ids-stay-in-pebble.md), and then by [6500](6500-own-ids-in-sorted-runs.md).
+
 - Date: 2027-01-08. Status: replaced by [6110](6110-own-ids-stay-in-pebble.md). It replaced the last decision of [3400](3400-retry-records-in-files.md).
 - Winners: `eae10dc0`, `fcaaa073`, `bc0d9be7` and `472936c9`. The other options were not built.
 - Repeat: `go test ./internal/storage/store -run - -bench Checkout -benchtime 8000000x`

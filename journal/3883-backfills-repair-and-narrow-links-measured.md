@@ -28,7 +28,7 @@ So the three to six times of [3351](3351-copying-a-large-range-in-pieces.md) pro
 The marked scene ends with about ten ranges, and passes in 3 seeds of 8, including its own. In two traces of the others the watermark had advanced by 5 to 6 s, where the test wants 5.
 The stated lag was 2 to 5 s worse, because samples queue on the link, and are lost when a span is taken back from its workers. A least stride of 1 or 2 s also passed 3 of 8.
 
-**review-2501.** Nothing new was tried. A stream that keeps up has a round trip of writes on the link before anybody can know that it has narrowed; see [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md).
+**review-2501.** Nothing new was tried. A stream that keeps up has a round trip of writes on the link before anybody can know that it has narrowed; see [2501](bugs/2501-a-long-link-that-narrows-can-cost-a-lease.md).
 
 **review-1500.** The marked test needs more disk than we had. In `TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys`, on a very busy machine, the worse neighbor kept 90.1, 90.3 and 99.0% over the first 20 s, where 90% is promised.
 Without the quicker window and the parallel pages it kept 91.9 and 98.3%. Those runs came before `f8f8941d`.

@@ -1,6 +1,6 @@
 # Tables, controllers, clients and racks at full size
 
-[docs/scale.md](../docs/scale.md) has the sums. This entry has each target of the control plane, and what was decided on the way.
+[docs/concepts/scale.md](../docs/concepts/scale.md) has the sums. This entry has each target of the control plane, and what was decided on the way.
 
 | Target | Result |
 | --- | --- |

@@ -1,5 +1,7 @@
 # 400. Where the authority's key lives
 
+> **Superseded in part.** [550](550-what-a-tasks-token-may-do.md) limits a task's token.
+
 ## The problem
 
 Certificates must renew themselves, and a removed node must be shut out. The first needs a key that is online. The second fails if the removed
@@ -17,7 +19,7 @@ node had that key, or any other secret that the fleet goes on accepting. Until n
 The key never crosses the network: the operator copies a folder. In a fleet the signers are the directory's nodes, which run no tasks.
 
 The price is that "cells need no directory" now has an end. Certificates last 90 days and are renewed after 30, so that end is 60 days away (derived).
-A stolen signer means a new fleet. docs/security.md says both.
+A stolen signer means a new fleet. docs/operations/security.md says both.
 
 ## What else a removed node knows
 
@@ -39,7 +41,7 @@ This way `wire.Connect` and `admin.Client` decide by the token alone, the drills
 
 ## Checked
 
-A fleet of 12 processes was set up by docs/deploy.md, on loopback addresses, with `--cert-lifetime 45s`. In four and a half minutes each node had 16 to 18 certificates.
+A fleet of 12 processes was set up by docs/operations/deploy.md, on loopback addresses, with `--cert-lifetime 45s`. In four and a half minutes each node had 16 to 18 certificates.
 `bench checkout` ran for 70 s of them at 500 writes a second, and had no write refused or unknown.
 
 The drills `partition`, `old-disk`, `reshape`, `power-cycle`, `zombie-task`, `directory-down` and `split-brain` each passed once with `--tls --rate 500`.

@@ -1,5 +1,7 @@
 # A shard that restarts while its standby is dead
 
+> **Superseded** by [4341](4341-a-restarted-shard-never-opens-by-itself.md).
+
 ## The problem
 
 Both cells of a fleet lose power, one returns, and the other is failed over. Plain tables then serve, but the fleet placed no cart ([3700](3700-carts-and-tables-checked-from-outside.md)).

@@ -1,5 +1,7 @@
 # How long an overload holds a standing order back
 
+> **Superseded** by [6770](6770-the-standing-order-at-the-peak.md): the neighbors' load no longer holds the order back.
+
 ## The problem
 
 A cell that refused load for a few seconds on a starved machine kept that rate as its limit for a day or two. A standing order then left a dead cell alone, with `no_room` ([3700](3700-carts-and-tables-checked-from-outside.md)).

@@ -13,7 +13,7 @@ Checking a token must not need the directory, in a lone cell or in a fleet. And 
 | Signed tokens, and a list of the revoked | Local | Any node | A node with an empty disk accepts revoked tokens. Some nodes must hold a signing key. |
 | **A list of hashes on every node, which any two can merge** | Local | Any node | Chosen. An empty list accepts nothing. |
 
-docs/formats.md had promised the first. Tokens need no agreement, though: a record is made once and revoked once, so a merge is a union in which revocation wins.
+docs/reference/formats.md had promised the first. Tokens need no agreement, though: a record is made once and revoked once, so a merge is a union in which revocation wins.
 Two property tests check that order does not matter and that nothing comes back. The one thing given up is unique names: two sides of a cut can each make a `shop`. Revoking a name ends both.
 
 A change goes to one node of each cell, which tells its own, so it costs a message for each node. Every 5 s each node also compares digests with one other of its cell,

@@ -37,6 +37,6 @@ The model also caught each of five mistakes that we made on purpose in `read.go`
 
 ## What is left
 
-- [P28](../docs/promises/p28-feed.md) had three assumptions, of which [4320](4320-three-faults-of-the-change-feed.md) closes two. The third comes from the history before a span's split staying with the left half. Balancing now waits until the standby has passed the split. To split only a frozen span would close that wholly, at the price of a stall.
+- [P28](../docs/promises/cells.md#p28-a-change-feed-has-no-silent-gap) had three assumptions, of which [4320](4320-three-faults-of-the-change-feed.md) closes two. The third comes from the history before a span's split staying with the left half. Balancing now waits until the standby has passed the split. To split only a frozen span would close that wholly, at the price of a stall.
 - Logs are never joined, so a span that moves between many layouts collects more of them, and a cursor's parts only divide.
 - Each log is bounded, but not their sum on a node, except that full disks shrink them.

@@ -26,4 +26,4 @@ The keys of a shared table whose name was given to another, while the directory 
 
 - In a cell that stands alone, a client never found about half of the tables that were created again. We had ordered their spans by table ID, and those wrap every second. They are now ordered by the count of drops.
 - There, a write was acknowledged just after the drop had ended. Each node had fetched the map, but a node gives up ranges only for a confirmed one. The drop now waits for that.
-- A standby that is cut off answers remote reads of a dropped table, even once there is a new one. It has no lease, and to wait for it would let a dead cell keep the name for ever. We weakened the sentence in [tables.md](../docs/tables.md).
+- A standby that is cut off answers remote reads of a dropped table, even once there is a new one. It has no lease, and to wait for it would let a dead cell keep the name for ever. We weakened the sentence in [tables.md](../docs/applications/tables.md).

@@ -1,5 +1,7 @@
 # The festival on separate machines
 
+> **Superseded** as a measurement by [6760](6760-the-festival-at-full-rate.md).
+
 ## The question, written before any machine was borrowed
 On one machine of 32 cores, three cells of 30 nodes with TLS, streams and links of 80 ms did not hold 150,000 writes/s from three blocking callers.
 They completed 115,000 on 19.3 cores, the generators fell 7 s behind, and runs at 300,000 and 400,000 had not ended after a minute.

@@ -25,7 +25,7 @@ In one run on the same busy cores, 200 connections made 8,500 takes a second on 
 
 ## What it costs
 A client of another node can see a pipeline's writes to two tags out of order. That is still linearizable, since the writer had
-seen neither reply, but it is less than Redis gives, and `docs/redis.md` says so.
+seen neither reply, but it is less than Redis gives, and `docs/applications/redis.md` says so.
 
 A lane has one transaction of 128 steps out at a time. On a single key, the door made 101,000 SETs/s and the Go client 397,000, so there
 **the target is missed**. On a million keys the ratio was 0.69 to 0.93. All are medians of five on 12 shared cores, at a load average near 100:

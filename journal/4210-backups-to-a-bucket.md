@@ -27,4 +27,4 @@ CI uses gofakes3, which checks no signatures. It breaks uploads and downloads ha
 ## Wrong guess
 
 The first version read each page with the uploading node's clock. A backup corrects expiries only by a lead that both the range and an outside clock see
-([865](865-a-backup-while-clocks-are-behind.md)), and a node of the same cell is not outside. Each request now carries the command's time.
+([865](bugs/865-a-backup-while-clocks-are-behind.md)), and a node of the same cell is not outside. Each request now carries the command's time.

@@ -16,7 +16,7 @@ Keepalive pings do neither. The configuration repeats only reads, since gRPC can
 ## The count of a service
 
 Running an unchanged file cut a service that had been scaled to 14 back to 3. A scaling now records the count that it replaced, and a file with that count leaves the scaling alone.
-That holds for a scaling to zero too, so an operator who halted a release that way must scale up after the corrected file. The two tests of [1525](1525-an-update-started-the-old-version-again.md) now do so, and assert the same.
+That holds for a scaling to zero too, so an operator who halted a release that way must scale up after the corrected file. The two tests of [1525](bugs/1525-an-update-started-the-old-version-again.md) now do so, and assert the same.
 
 ## Rollback
 

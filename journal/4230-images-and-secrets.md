@@ -23,7 +23,7 @@ Syncing a layer's thousands of files would take long, and syncing the file syste
 and an unpacked layer is trusted only in the boot that made it.
 
 One node for each blob, chosen by a hash, would have to send it to 1,500 others. The nodes form a tree of fan-out 8 instead. In the test, three tasks on three nodes cost the registry one request for each blob.
-Cache entries are named by registry and login as well as digest, for the reason in [892](892-a-checksum-alone-gets-no-cached-file.md).
+Cache entries are named by registry and login as well as digest, for the reason in [892](bugs/892-a-checksum-alone-gets-no-cached-file.md).
 
 ## Secrets
 

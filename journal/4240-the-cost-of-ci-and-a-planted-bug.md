@@ -24,5 +24,5 @@ a larger share, three of the first eight, and that every other failure is one of
 
 ## A race inside Pebble
 
-One run of `TestFiveReplicas` failed on a data race inside Pebble. [Entry 4520](4520-a-race-in-pebbles-size-estimates.md) has the first fix, which was wrong, and the second.
+One run of `TestFiveReplicas` failed on a data race inside Pebble. [Entry 4520](bugs/4520-a-race-in-pebbles-size-estimates.md) has the first fix, which was wrong, and the second.
 The share of the cores for tests with real clocks rose from 60% to 65% in the same change, and has not yet had three runs.

@@ -9,10 +9,10 @@ No acknowledged write was lost beyond what a failover or an adoption stated, and
 ## What it found
 1. **Clients never found a table that was dropped and created again (fixed in 58f534da).** In a cell that stood alone, with one node paused, all four clients got `no_quorum` for the remaining 47 s. The same seed passes at e0c2434d, but a seed does not fix the timing.
 2. **A dropped table acknowledged a write (fixed in 58f534da).** The write began 3 ms after `table drop` had returned.
-3. **A standby that is cut off serves a dropped table's rows beside the new table of that name.** docs/tables.md promised otherwise. It now states this exception (de14b0be), because a standby has no lease.
+3. **A standby that is cut off serves a dropped table's rows beside the new table of that name.** docs/applications/tables.md promised otherwise. It now states this exception (de14b0be), because a standby has no lease.
    That is a weaker promise, and no fix. The scene keeps its check, and fails. In the run that recorded their lag, all five such remote reads stated one that reached back before the new table.
 4. **Open: DNS can be seconds out of date while every cell answers.** If a lookup takes over 300 ms, a node gives the answer to the previous query, which may be 30 s old.
-   With a round trip of 600 ms, it left out a task that had run for 6 s, and listed one that had ended 3 s before. docs/discovery.md says "usually at most half a second". The scene fails.
+   With a round trip of 600 ms, it left out a task that had run for 6 s, and listed one that had ended 3 s before. docs/jobs/discovery.md says "usually at most half a second". The scene fails.
 
 ## The 48 earlier scenes
 None was changed. At 9b1bafee they made 7.2 million calls through 310 faults, 30 failovers and 5 restores. The machine's load was from 60 to 280 on 32 cores.
@@ -53,7 +53,7 @@ The files of the first 38 scenes are unchanged. Their checks gained exceptions o
 
 | Correction | Is it as strict? |
 | --- | --- |
-| Canceling an expired cart answers `expired` | Yes for units and orders, since the hold must have run out. It also still accepts `canceled`, and docs/carts.md names neither answer. |
+| Canceling an expired cart answers `expired` | Yes for units and orders, since the hold must have run out. It also still accepts `canceled`, and docs/applications/carts.md names neither answer. |
 | The order need not show `still_renewing` | Yes for safety: any failover or stall still fails the scene. But the check of that reason was removed with no replacement, so no scene covers it. |
 | The second failover has `--others-stopped` | Yes. The documents require it, and the cells are dead. The story that had not been played again (731400) passes at 1ab31a02. |
 | Placing a cart with no lines may be invalid | Yes. It is excused only after `--accept-loss` may have given up that cart's hold. |

@@ -1,11 +1,11 @@
 # Earlier measurements
 
-[docs/performance.md](../docs/performance.md) had grown to 6,300 words, with runs of some twenty commits, and a reader could not tell which figures still held.
+[docs/reference/performance.md](../docs/reference/performance.md) had grown to 6,300 words, with runs of some twenty commits, and a reader could not tell which figures still held.
 It now has only the latest figure for each target. This entry is that page as it stood, so its targets are those of their time, and "this page" means this entry.
 
 Unless it says otherwise, the machine is a quiet 32-core machine
-(virtual, AMD EPYC, 125 GiB, one ext4 disk) whose host has other tenants, and the load runs on it too. [The benchmark](../docs/benchmark.md)
-and [the drills](../docs/drills.md) define the figures. A rate is *held* if p99 stays within 20 ms for 60 s.
+(virtual, AMD EPYC, 125 GiB, one ext4 disk) whose host has other tenants, and the load runs on it too. [The benchmark](../internal/lab/workload/README.md)
+and [the drills](../internal/lab/drill/README.md) define the figures. A rate is *held* if p99 stays within 20 ms for 60 s.
 
 ## The release
 Three nodes had 12 cores, and one client with blocking calls had the other 20. These are all three runs, at `a661ca9f`, and each passed its checks of the answers.
@@ -52,7 +52,7 @@ for p99 to be normal again 500, and for errors none.
 The host withheld about 6 cores during the cuts, and about 2 during the dark domains.
 
 **A restart on three busy nodes can make the cell refuse calls, once the store is large.** At `be22e76` that began after about three minutes of this load, because the node led before it had rebuilt its Bloom filters.
-Now it waits, and the errors begin after about seven minutes. [Entry 672](672-a-restarted-node-that-led-too-soon.md) has what we know.
+Now it waits, and the errors begin after about seven minutes. [Entry 672](bugs/672-a-restarted-node-that-led-too-soon.md) has what we know.
 
 ### On separate machines
 Three nodes and one client each had a virtual machine with 8 cores, and the load was 40,000 writes/s. [Entry 660](660-stalls-and-the-hot-item-on-separate-machines.md) has the command.
@@ -120,7 +120,7 @@ its writes per core 7 to 10 times (target 6). In the first table it holds 2.8 to
 
 TLS held a median of 16% less, against a target of 15%, and cost 5% more for each write. The runs differ by more than that.
 
-![Latency against load, in steps of 5 s](../docs/sweep.svg)
+![Latency against load, in steps of 5 s](4350-sweep.svg)
 
 A step of 5 s is far easier than a minute. In these steps Cellstone's p99 was within 20 ms up to 162,000 writes/s, Redis's up to 42,000, and etcd's up to 15,000.
 
@@ -364,7 +364,7 @@ In one run, a feed and its consumer lowered the top rate by 22%.
 
 ## Carts
 
-`FLAGS="--duration=4s --flash-stock=700000" scripts/carts-performance mixed held dead flash` runs [the benchmark](../docs/benchmark.md#carts) on nine cells of three nodes, in three regions 80 ms apart.
+`FLAGS="--duration=4s --flash-stock=700000" scripts/carts-performance mixed held dead flash` runs [the benchmark](../internal/lab/workload/README.md#carts) on nine cells of three nodes, in three regions 80 ms apart.
 They share one machine of 32 cores with the callers, who begin 2,000 carts a second. The figures are the ranges of three runs, and every answer was right.
 
 | | Measured | Target |
@@ -460,7 +460,7 @@ The builds are A, at about `498744f` but without `0583006`; B, at about `f9f6c2d
 `midnight`, B, with a capacity of 94,567: no request failed. p99 was 39 and 43 ms in the first 2 s, and **148** and **254** in all (target 50).
 Both capacities were low beside the most that was completed however late: 75% and 63% of it.
 
-These runs of `stampede` were made before it [checked its peak and flooded the new homes](1501-the-stampede-drill-checks-its-premise.md), and have not been repeated. A neighbor under 90% now fails the drill.
+These runs of `stampede` were made before it [checked its peak and flooded the new homes](bugs/1501-the-stampede-drill-checks-its-premise.md), and have not been repeated. A neighbor under 90% now fails the drill.
 It had six cells of one core each. Their capacity is the median of five probes, which ran from 5,724 to 15,627.
 
 | One cell is destroyed | Worst neighbor kept (95%) | Times its usual p99 (2) | Lost traffic served (all, in 30 s) | Kept with a rack dark (90%) | Whole again under load, s |

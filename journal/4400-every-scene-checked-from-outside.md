@@ -15,7 +15,7 @@ No acknowledged write was lost beyond what a failover or an adoption stated.
 
 ## A cut-off standby still serves a dropped table
 This is finding 3 of [4300](4300-the-feed-and-tables-checked-from-outside.md). Nine remote reads showed the old table's rows, up to 8 s after a new table had its name.
-Each stated a lag that reached back before the new table, and the checks of P5 and P6 passed. So it is within what docs/tables.md says today, but that text was weakened to allow it.
+Each stated a lag that reached back before the new table, and the checks of P5 and P6 passed. So it is within what docs/applications/tables.md says today, but that text was weakened to allow it.
 It breaks the first wording, that no client reaches the old table beside a new one. The scene keeps that demand, and fails.
 
 Three of the reads came from a client that had already written to the new table. A client learns routes span by span, and might prevent those by forgetting all of a table's routes once it sees a new table of that name.

@@ -27,7 +27,7 @@ It now gives up once every source has said so, and nothing has come for 10 s. It
 
 ## The corrected tests
 
-- **A table in a dead cell.** In the two traces that we read, the directory laid out a table 1.2 s and 2.2 s after a cell was destroyed, while it still counted as live. Such a span never gets a standby, so the failover is refused with `no_standby`, as docs/tables.md says.
+- **A table in a dead cell.** In the two traces that we read, the directory laid out a table 1.2 s and 2.2 s after a cell was destroyed, while it still counted as live. Such a span never gets a standby, so the failover is refused with `no_standby`, as docs/applications/tables.md says.
   The operator now adds `--partial` and then forgets the cell, but only if every such span is of a table that came after the cell's end. All the later checks run as before.
   The limit is real, though: a standing order never passes `--partial`, so it waits for an operator, over a span that has no keys. We did not change that.
 - **Rival copies.** One voter had installed the adopted copy when the learner restarted. The test took that for the outcome, and read the range's history again. Ten seconds after the restart, the other two elected one of themselves, as they may. The test now waits for a leader first.
@@ -36,7 +36,7 @@ It now gives up once every source has said so, and nothing has come for 10 s. It
 ## The alarms that remain
 
 - **Sizes of zero.** `ranges.size` reports nothing for the halves of a split until the checker has read them again. The controller merges them, finds 203 KB where the limit is 128 KiB, and splits again, for ever. Only the simulation turns merges on. Before real fleets do, the planner should tell an unknown size from zero.
-- **An ended cursor.** In 10468, 11304, 18115 and 19783, the failover's cut-off was under 0.4 s before the split of the consumer's span, or of its range at that border. docs/feed.md says that this ends the cursor.
+- **An ended cursor.** In 10468, 11304, 18115 and 19783, the failover's cut-off was under 0.4 s before the split of the consumer's span, or of its range at that border. docs/applications/feed.md says that this ends the cursor.
   The other three have the same message, and a span's split within about a second of the consumer's last stamp, but their traces do not state the cut-off. A correction should accept the error only after such a failover, which the test cannot yet recognize.
 - **A late delete.** The consumer caught up for the last time at 62.92 s. A delete of the key was committed at 63.72 s, and a slower consumer was given it. The rows were read after that.
   A delete of that key had ended as `interrupted` at 54.00 s, and the simulation delays commands by up to 12 s, so we take it to be that one. The test should wait out that delay.
@@ -54,7 +54,7 @@ That code has the fix of [4310](4310-an-independent-review-of-the-feed-and-of-dr
 ## The pause in a flash sale
 
 `TestAPauseInAFlashSaleSendsNoUnitsIntoTransit` fails at seeds 4, 6, 7 and 10. In none of them is any shard asked to give units back, so what its name says holds.
-The shards run dry unevenly: with 2,000 of 18,000 units left, four to eight of the twelve are empty, and one has 450 to 1,000. The test has stopped every standby, so those units may not be recalled, as docs/carts.md says.
+The shards run dry unevenly: with 2,000 of 18,000 units left, four to eight of the twelve are empty, and one has 450 to 1,000. The test has stopped every standby, so those units may not be recalled, as docs/applications/carts.md says.
 Callers pile up at the empty shards, and the rest sells at the pace of the few that remain. In seeds 6 and 7 the sale takes 7.6 s and 6.8 s, where the limit is 6.7 s. In seeds 4 and 10 a waiting cart's deadline passes, while one shard has all that is left.
 
 To recall those units would put them in transit until the standby returned. Better forecasts would help, and we tried none. The test is unchanged, so its bound on time holds for its own seed, and is no general promise.

@@ -1,5 +1,7 @@
 # A stream in a slow standby
 
+> **Superseded in part.** [6522](6522-a-failed-worker-is-replaced-alone.md) replaces a failed worker alone.
+
 ## The problem
 [On separate machines](4081-the-festival-on-separate-machines.md), streams fell behind from 600,000 writes/s, and nearly stopped at 1,200,000. Rounds of Raft were slow there, and leaders often moved.
 We had blamed the moves, and placement's not counting streams as load. So we gave the model of [3452](3452-workers-carry-a-large-span.md) a delay for each command in the standby, and a worker that fails every 7 s.

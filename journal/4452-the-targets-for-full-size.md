@@ -1,7 +1,7 @@
 # The targets for full size
 
-This entry has each target for 27 cells of 1,500 nodes with 450 GB on each. [docs/scale.md](../docs/scale.md) has the sums. Only the two sections at the end are new runs.
-The table's other figures are from the entries that it links, and [docs/performance.md](../docs/performance.md) has any later ones. *Model* means the product's code in modeled surroundings.
+This entry has each target for 27 cells of 1,500 nodes with 450 GB on each. [docs/concepts/scale.md](../docs/concepts/scale.md) has the sums. Only the two sections at the end are new runs.
+The table's other figures are from the entries that it links, and [docs/reference/performance.md](../docs/reference/performance.md) has any later ones. *Model* means the product's code in modeled surroundings.
 
 | Target | Figure | For a miss: the attempt, and the cause |
 | --- | --- | --- |
@@ -16,7 +16,7 @@ The table's other figures are from the entries that it links, and [docs/performa
 | Lag p99 of 500 ms at a full cell's ranges | Met in the model: 479 ms with 17,500 ranges, where a full span now has 330. **568** with 450 on three real nodes. | Rounds were paced. The stated lag can be two intervals and two round trips. |
 | The same at 200,000 writes/s | 278 ms in the model, or **600** with 17,500 ranges. Real streams had **724** at 100,000, and **fell behind** at 200,000. | The real cells were overloaded. [3882](3882-a-stream-that-keeps-up-with-a-surge.md) and [4450](4450-a-stream-in-a-slow-standby.md) have nine changes. One worker's failure still restarts them all. |
 | 85% of a narrow link | **Under half** by the stated lag, while ranges keep splitting (review-1045) | Backlogs no longer cause splits, and 3 seeds of 8 pass. Samples of the lag queue on the link, and are lost when a span leaves its workers ([3883](3883-backfills-repair-and-narrow-links-measured.md)). |
-| Leases get through it | **Not if a long link narrows suddenly** (review-2501) | A window bounds the queue, but a round trip of writes is on the link before anybody can know ([2501](2501-a-long-link-that-narrows-can-cost-a-lease.md)). |
+| Leases get through it | **Not if a long link narrows suddenly** (review-2501) | A window bounds the queue, but a round trip of writes is on the link before anybody can know ([2501](bugs/2501-a-long-link-that-narrows-can-cost-a-lease.md)). |
 | **Repair** ([3351](3351-copying-a-large-range-in-pieces.md)) | | |
 | At least 8 sources, followers too | 16 in the model | |
 | Checkout's p99 within twice the usual | 14.7 ms against 15.4. On a starved machine it was **3 to 6 times.** | Three drills shared that machine. |

@@ -13,7 +13,7 @@ The demo passed in 63 s, including its build with a shared cache. The commands u
 | `cart place`, with east-1 dead | Exit 3 after 10 s, `unavailable` |
 | `cell failover east-1 --max-loss 30s` | Exit 3, `no_standby`, for a span of `default:archive` |
 
-The tour now creates the inventory before it kills the rack, and docs/inventories.md states the limit. The review did not run the new order.
+The tour now creates the inventory before it kills the rack, and docs/operations/inventories.md states the limit. The review did not run the new order.
 No test runs the README's tour. Two faults remain in the product: the error does not name the dead domain, and an inventory that is half made makes a failover of that cell need `--partial`.
 
 Reading the manual and the commands' help found three more obstacles, which are corrected:

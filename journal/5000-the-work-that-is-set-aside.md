@@ -1,5 +1,7 @@
 # The work that is set aside
 
+> **Superseded** by [6100](6100-one-product-again.md), which brought that work back.
+
 Three submissions after 8ccf7e51 never landed: 0c540c4f, 133c789d and 00f13c67. They add carts, a change feed, rolling upgrades, images and a faster write path. Their commits were lost, and only the last tree was recovered.
 
 That tree is commit 3d686ac4, with its journal from 3220 to 4520. Commit 413acc76 returns to the tree of 8ccf7e51, so reverting it brings the work back. The festival's last write-up, 9fef6ba4, was on a branch whose commits were lost too.

@@ -44,8 +44,8 @@ Redis `INCR`s beside `GET`s on one tag ran at 13,000 to 24,400 a second at 155ce
 
 
 - The median of writes per core-second went from 12,131 to 12,898. We did no work on speed, and do not claim a gain.
-- The longer stall with no fault did not come back: 20 and 22 ms against 22 and 21, in the two runs in which the host had cores to spare. Those runs include [the change to the event loop](5804-a-stalled-leader-showed-an-expired-key.md).
+- The longer stall with no fault did not come back: 20 and 22 ms against 22 and 21, in the two runs in which the host had cores to spare. Those runs include [the change to the event loop](bugs/5804-a-stalled-leader-showed-an-expired-key.md).
 - The worst stall at a kill was 221 ms before and 67 ms now, but an earlier run of the newer code had 254 ms. Five kills in a run cannot show a change in so rare an event.
 - The worst stall at a node's return may have risen: 59, under 25 and 177 ms before, and 239, 157 and 47 ms now. We have not looked into it.
 
-Of the fixes after ceb1c7d0, only [5808](5808-a-pull-hid-a-clock-from-a-write.md) is on the path of a write.
+Of the fixes after ceb1c7d0, only [5808](bugs/5808-a-pull-hid-a-clock-from-a-write.md) is on the path of a write.

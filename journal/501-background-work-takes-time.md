@@ -7,7 +7,7 @@ go test -overlay "$(go run ./internal/lab/mutants/overlay swept-live-key)" ./int
 ```
 
 ## The problem
-[A sweep deleted live keys](500-a-sweep-that-deleted-live-keys.md), and 10,000 seeds had not shown it. They could not have. Each piece of background work
+[A sweep deleted live keys](bugs/500-a-sweep-that-deleted-live-keys.md), and 10,000 seeds had not shown it. They could not have. Each piece of background work
 waited for a while and then ran in one instant, so no request ever met a buffer that was being flushed. The loads also never removed a ttl,
 and a leader swept only once in 10 s, in runs with 12 s of faults.
 
@@ -43,8 +43,8 @@ So the simulation now finds the bug, but only once in some hundreds of seeds. Th
 [The randomized test of the store](502-the-store-against-a-map.md) finds it in about two seconds, and has that job.
 
 Without a mutant, at `31f25c7`, 3,000 cell seeds, 300 fleet seeds, 150 job seeds and 50 fleet job seeds passed, each from seed 500001.
-Two real faults showed in other runs: [a lag that was understated](503-a-lost-copy-that-hid-its-lag.md), and
-[a crash after a trim of the log](504-a-trim-in-the-middle-of-an-apply.md).
+Two real faults showed in other runs: [a lag that was understated](bugs/503-a-lost-copy-that-hid-its-lag.md), and
+[a crash after a trim of the log](bugs/504-a-trim-in-the-middle-of-an-apply.md).
 
 The 36 everyday cell seeds went from 34 s of processor time to about 50 s. Each figure is from one run on a busy machine, and the second includes some compiling.
 

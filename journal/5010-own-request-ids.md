@@ -1,5 +1,7 @@
 # A caller's own request id has an expiry (leads-1, fleet-3, records-2)
 
+> **Superseded in part.** [6020](6020-only-watched-time-frees-an-id.md) changed how the 12 hours are counted.
+
 ## How they showed
 
 Independent tests of real fleets found the first two, and a review of our own records the third.

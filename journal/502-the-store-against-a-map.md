@@ -8,7 +8,7 @@ go test -overlay "$(go run ./internal/lab/mutants/overlay swept-live-key)" ./int
 ```
 
 ## The problem
-Three randomized tests had missed [the sweep that deleted live keys](500-a-sweep-that-deleted-live-keys.md).
+Three randomized tests had missed [the sweep that deleted live keys](bugs/500-a-sweep-that-deleted-live-keys.md).
 
 | Test | Why it missed |
 | --- | --- |

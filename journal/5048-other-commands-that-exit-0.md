@@ -1,6 +1,6 @@
 # Other commands that exit 0
 
-After [5042](5042-a-restore-ended-before-it-had-standbys.md), [5046](5046-an-adoption-left-spans-closed.md) and [5047](5047-node-wait-ignored-a-cut-link.md), we read the commands that operate a fleet for the same mistake: silence or zero taken for success.
+After [5042](bugs/5042-a-restore-ended-before-it-had-standbys.md), [5046](bugs/5046-an-adoption-left-spans-closed.md) and [5047](bugs/5047-node-wait-ignored-a-cut-link.md), we read the commands that operate a fleet for the same mistake: silence or zero taken for success.
 
 | Command | What we found | Test |
 | --- | --- | --- |

@@ -14,7 +14,7 @@ ranges, and a dead link fills all their backlogs at once: 450 x 256 MiB is 112 G
 for each range of the home, which is 44 GiB for a stream of 3,753 ranges (both derived).
 
 Going through every queue found four more of the kind: requests at leaders, entries at followers, frames for peers, and answers for
-clients. [docs/limits.md](../docs/limits.md) lists them all. Those four took a counter each. The first two needed a design.
+clients. [docs/reference/limits.md](../docs/reference/limits.md) lists them all. Those four took a counter each. The first two needed a design.
 
 ## How others do it
 

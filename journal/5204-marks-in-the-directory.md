@@ -1,5 +1,7 @@
 # Marks in the directory: a design that is not built
 
+> **Superseded** by [5300](5300-a-restored-home-with-no-follower-to-ask.md), which built it.
+
 Three open bugs have one cause. A cold home compares itself only with its followers, so with none to ask, it serves whatever its disks hold.
 
 | Bug | The home has no follower to ask because |

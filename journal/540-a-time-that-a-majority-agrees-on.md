@@ -1,5 +1,7 @@
 # A time that a majority agrees on
 
+> **Superseded in part.** Since [6021](6021-doubt-time-that-nobody-watched.md), a majority alone cannot move the time far ahead.
+
 2027-01-01. Status: current.
 
 ```

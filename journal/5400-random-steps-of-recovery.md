@@ -16,7 +16,7 @@ Our first check of a failover was wrong. It took the possible loss for an age, b
 | Code | Seeds | Failures |
 | --- | --- | --- |
 | 8ccf7e51 | About 270 | 12: five lost jobs, three lost writes, two lost deletes, an old answer and a storm of messages |
-| d49a0199, without jobs | 352 | Two old answers, which [the marks](5300-a-restored-home-with-no-follower-to-ask.md) are for; [restores-3](5401-a-cut-off-outlived-the-disks-that-it-described.md) twice; and [hasty-1](5402-a-restored-old-home-listed-no-deletes.md) |
+| d49a0199, without jobs | 352 | Two old answers, which [the marks](5300-a-restored-home-with-no-follower-to-ask.md) are for; [restores-3](bugs/5401-a-cut-off-outlived-the-disks-that-it-described.md) twice; and [hasty-1](bugs/5402-a-restored-old-home-listed-no-deletes.md) |
 | With those fixes | 200 | A second form of hasty-1, and hasty-2 |
 | 4013f4c7 | 2,000 | Eight: see [5806](5806-two-thousand-random-recoveries.md) |
 

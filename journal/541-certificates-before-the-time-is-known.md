@@ -1,6 +1,8 @@
 # Certificates before the time is known
 
-2027-01-01. Status: current, but [821](821-an-expired-certificate-at-a-nodes-start.md) replaces the rule for accepting certificates.
+> **Superseded in part.** [821](bugs/821-an-expired-certificate-at-a-nodes-start.md) replaced the rule for accepting certificates.
+
+2027-01-01. Status: current, but [821](bugs/821-an-expired-certificate-at-a-nodes-start.md) replaces the rule for accepting certificates.
 
 ```
 go test ./internal/server/node -run 'WrongClock|ExpiredCertificate'

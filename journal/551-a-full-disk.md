@@ -63,10 +63,10 @@ as having space: with one node down and one full, the leader used to accept writ
   those blocks, both as used and as writable. Tests on real ext4 and tmpfs check the same behavior without it.
 
 ## What is left
-- The reserve is enough for three starts on a disk that stays full. After that a node waits for space before it serves. (Fixed in [1106](1106-the-fourth-start-on-a-full-disk.md).)
+- The reserve is enough for three starts on a disk that stays full. After that a node waits for space before it serves. (Fixed in [1106](bugs/1106-the-fourth-start-on-a-full-disk.md).)
 - A full node that has to catch up, because another node of its range died, can use its reserve up. It then counts as a hung disk until there is space.
 - A log file has room for one entry of the largest size beyond its usual length. If several such entries, of different ranges, end a file just as the
   last block of the disk goes, the log waits for space too.
-- A compaction that waits keeps its unfinished output. (Fixed in [1104](1104-a-compaction-took-the-last-space.md).)
+- A compaction that waits keeps its unfinished output. (Fixed in [1104](bugs/1104-a-compaction-took-the-last-space.md).)
 - Copy-on-write file systems (btrfs, ZFS) and thin volumes do not honor preallocation, and may report the lack of space at a sync. That still ends
   the process, because a failed sync cannot be repeated safely. We tested none of them, nor XFS.

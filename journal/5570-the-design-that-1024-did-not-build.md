@@ -3,7 +3,7 @@
 - Bug: suspects-10
 - Status: open. This is an argument, and no code was written.
 
-[1024](1024-the-directory-dies-in-mid-move.md) names one design that its proof allows. The old home H and the target T call a move off between themselves, and a cell that has restarted since the freeze must hear from the other before it serves.
+[1024](bugs/1024-the-directory-dies-in-mid-move.md) names one design that its proof allows. The old home H and the target T call a move off between themselves, and a cell that has restarted since the freeze must hear from the other before it serves.
 We checked whether marks and cold starts, which came later, have made it safe. They have not.
 
 1. **A failover of the wrong cell loses writes.** The directory has stored the move, so for it T is the home and H the standby. The cells call the move off, and H serves under T's grants. T is then restored to the freeze, and H is cut off.

@@ -83,4 +83,4 @@ So they thin nothing, but they do spoil a figure that needs ten calm tenths of a
   | And large rounds are rarer where they are slow, and calls slow down above 150 ms | 38 | Stopped in `join`, the last scene, after 6 minutes |
   | The same, above 30 ms (chosen) | 37 | 158 s |
 
-- `lag-limit` failed, for a fault of the product and for one of the load. See [563](563-a-large-entry-on-a-narrow-link.md).
+- `lag-limit` failed, for a fault of the product and for one of the load. See [563](bugs/563-a-large-entry-on-a-narrow-link.md).

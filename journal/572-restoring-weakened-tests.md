@@ -17,7 +17,7 @@ change. Each test is restored in a commit of its own. All runs of real processes
 | 7550d21 | Lowered the job drills' rates, their ranges, and how often their tasks write | As at first. All four drills pass, on two cores too, with no change to the product. |
 | bf422c1 | Ran the comparison with Redis and the READMEs' examples until they passed | Each runs once. |
 | 37251d9 | Measured a stampede's capacity on an older store, which gives a lower load | As at first. |
-| 7333064 | Replaced "no node grows by 256 MiB" with a limit of 512 MiB that the nodes were also told | As at first. It is a [known miss](../docs/performance.md#known-misses). |
+| 7333064 | Replaced "no node grows by 256 MiB" with a limit of 512 MiB that the nodes were also told | As at first. It is a [known miss](../docs/reference/performance.md#known-misses). |
 | 1339298 | Gave an overloaded cell at most 3 cores, and not 6 | As at first. |
 
 ## Tests that are replaced, and not just restored
@@ -70,7 +70,7 @@ We listed every change to a number in a test, drill or simulation, every deleted
 assertions than it added. That would not show a weakening that was made by rewriting a test.
 
 - f7432af took the race detector out of the nodes of most large drills, because the tests had not ended after 25 minutes
-  on 32 cores. It says so, as does docs/drills.md, and `scripts/test race` still runs them all that way. **We left it.**
+  on 32 cores. It says so, as does internal/lab/drill/README.md, and `scripts/test race` still runs them all that way. **We left it.**
 - 6cc89e4 runs the simulation without the race detector. It has one goroutine, so we left that too.
 - 3e7eb9e, a14db8f, ca1816e and cdaa5b0 had already undone other weakenings.
 - The rest made a test stricter, or followed a deliberate change of a format or of the product's behavior.

@@ -8,7 +8,7 @@ An independent review of the tests found six marks that were both `Soak` and `By
 | review-1893 | `TestAFloodedNodeWithFastCoresCompletesWhatItCouldBefore` | The model of `admission`, with four times the speed. See below. | Exact: 62%, where 85% is due | Yes |
 | review-1045 | `TestStoryAStreamAdvancesOnASaturatedLinkThoughItsReceiverMoves` | The story moves the receiver itself. The old one waited for a node to turn sick, took a minute, and fell short by only 2% in one seed. | 100 of 100 seeds | No |
 | | `TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink`, the old one | Seeds come close to the limit, with smaller ranges too. So all of six must now pass, in each scene. | 2 of 2 seeds alone | No |
-| review-1500 | `TestStoryANeighborKeepsItsTrafficAsABackfillBeginsBehindAFlood` | The simulated log can now have a rate. The first pulls are held back, as in [the trace](1500-an-heirs-streams-starve-its-standby.md#a-third-attempt-which-was-not-kept) of a real run. | 100 of 100 seeds: 70% to 76%, where 90% is due | No |
+| review-1500 | `TestStoryANeighborKeepsItsTrafficAsABackfillBeginsBehindAFlood` | The simulated log can now have a rate. The first pulls are held back, as in [the trace](bugs/1500-an-heirs-streams-starve-its-standby.md#a-third-attempt-which-was-not-kept) of a real run. | 100 of 100 seeds: 70% to 76%, where 90% is due | No |
 | review-2501 | The same story | It needed no change: its queues hold 12 s, and a lease lasts 8. It now takes the run's seed. | 8 of 8 seeds | No |
 | load-5 | The same script, **still `ByChance`** | See below. | | No |
 
@@ -17,7 +17,7 @@ The drill's test of review-1893 stays `ByChance`, beside the model's. We had del
 
 ## review-1893 has a cause in the model
 
-[1893](1893-an-overloaded-cell-completes-too-little.md) noted that the misses come with a high capacity. Below its capacity, a range's habit gives it batches of 40 ms of its rate. A flood takes the habit, and a patient window grows only to about 256.
+[1893](bugs/1893-an-overloaded-cell-completes-too-little.md) noted that the misses come with a high capacity. Below its capacity, a range's habit gives it batches of 40 ms of its rate. A flood takes the habit, and a patient window grows only to about 256.
 With rounds of 20 to 40 ms, that caps a range near 25,000 writes a second. The model's node completed 26,483 of a capacity of 42,842. We have not shown that the real misses have this cause.
 A larger window is a change of tuning that only a quiet machine can judge, so the bug stays marked, as do review-1045 and load-5, which need speed work.
 
@@ -36,10 +36,10 @@ That risks writes to spare some refusals, so we kept neither. A next attempt sho
 
 ## review-2501: no further attempt
 
-[Two attempts](2501-a-long-link-that-narrows-can-cost-a-lease.md) failed, and we built no third. The bytes that delay the renewal are asked for before the link narrows. Only a smaller window on a healthy link, or a longer lease, would help, and each costs more than the bug.
+[Two attempts](bugs/2501-a-long-link-that-narrows-can-cost-a-lease.md) failed, and we built no third. The bytes that delay the renewal are asked for before the link narrows. Only a smaller window on a healthy link, or a longer lease, would help, and each costs more than the bug.
 
 ## load-5
 
-We made no reliable test. [Its errors are untraced](1087-some-replicas-got-no-filter.md), so we know of no scene to set, and the simulation has neither filters on the disk nor a cost for rebuilding them.
+We made no reliable test. [Its errors are untraced](bugs/1087-some-replicas-got-no-filter.md), so we know of no scene to set, and the simulation has neither filters on the disk nor a cost for rebuilding them.
 A higher load would show refusals on any machine, but those of plain overload, which no fix of this bug could end. We ran the script twice on two cores, to see whether it always shows there.
 Neither run gave a verdict before we stopped it after eight minutes.

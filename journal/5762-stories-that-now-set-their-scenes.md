@@ -11,5 +11,5 @@ So we replayed the failures at `8ccf7e51`, and tried the corrections of the obse
 | `ATrustKeepsEverySurvivingWriteOfARangeOfFive` | A node was stopped some seconds after it had left the range. It replayed its log, and held a learner's copy, which a plain trust gives up. The observer compared that copy with the trusted range's, by generation and by index. | Only such a former learner's copy is excused, and only against a later trust epoch. At `8ccf7e51`, seeds 5000038 and 6000148 now pass. |
 | `AReplacedCopyServesNoReadsThoughItsCellHasNotHeard` | [Its last change](5562-two-tests-that-failed-now-and-then.md) stopped the shoppers, so its last read had no load. | The shoppers go on at the same rate, with unpadded values that the backlog can hold during a backfill. The read has the same 8 s. A second read follows under the padded load. |
 
-The review had proposed to compare replicas only within a trust epoch, in every run. We did not, because a replica that keeps [a history that was given up](948-a-learner-that-outlives-a-trust.md) should still be caught.
+The review had proposed to compare replicas only within a trust epoch, in every run. We did not, because a replica that keeps [a history that was given up](bugs/948-a-learner-that-outlives-a-trust.md) should still be caught.
 Our first try looked for learners in the nodes' own reports, and did not find this one. It now goes by the observer's record.

@@ -1,15 +1,15 @@
 # Measurements that newer ones replaced
 
-docs/performance.md had grown into a record of every run since the first store. It now has only the newest figure of each kind. These are the
+docs/reference/performance.md had grown into a record of every run since the first store. It now has only the newest figure of each kind. These are the
 runs that it no longer has, as it gave them, so "now" means the time of the commit that a section names. Unless a section says otherwise, the machine was a quiet virtual one with 32 cores.
-**Bold** marks a missed target. Runs that have entries of their own, such as [1891](1891-what-the-fixes-cost-over-a-minute.md) and [1893](1893-an-overloaded-cell-completes-too-little.md), are not repeated.
+**Bold** marks a missed target. Runs that have entries of their own, such as [1891](1891-what-the-fixes-cost-over-a-minute.md) and [1893](bugs/1893-an-overloaded-cell-completes-too-little.md), are not repeated.
 
 ## Blocking calls at `be22e76`
 Three nodes on 12 cores, with the client on 12 more, held **114,818** writes/s, at a p99 of 19.6 ms and 16,873 writes per core-second. That machine had Intel processors.
 During that search, and the first minutes of the drill of kills, a few of its other cores ran tests.
 
 At `8f33267`, 19 kills on three nodes had a worst stall of **114** ms and a median of under 25. The worst at a node's return was **125** ms, p99 took up to **39,650** ms to be normal again, and callers saw **2,746,986** errors.
-[672](672-a-restarted-node-that-led-too-soon.md) explains the errors of both commits.
+[672](bugs/672-a-restarted-node-that-led-too-soon.md) explains the errors of both commits.
 
 ## The new client beside the old
 Three nodes had 12 cores, and the load had 12 more. Each of the three runs lasted 30 s, with a read for each write.
@@ -218,7 +218,7 @@ The builds are A, at about `498744f` but without `0583006`; B, at about `f9f6c2d
 `midnight`, B, with a capacity of 94,567: no request failed. p99 was 39 and 43 ms in the first 2 s, and **148** and **254** in all (target 50).
 Both capacities were low beside the most that was completed however late: 75% and 63% of it.
 
-These runs of `stampede` were made before it [checked its peak and flooded the new homes](1501-the-stampede-drill-checks-its-premise.md), and have not been repeated. A neighbor under 90% now fails the drill.
+These runs of `stampede` were made before it [checked its peak and flooded the new homes](bugs/1501-the-stampede-drill-checks-its-premise.md), and have not been repeated. A neighbor under 90% now fails the drill.
 It had six cells of one core each. Their capacity is the median of five probes, which ran from 5,724 to 15,627.
 
 | One cell is destroyed | Worst neighbor kept (95%) | Times its usual p99 (2) | Lost traffic served (all, in 30 s) | Kept with a rack dark (90%) | Whole again under load, s |

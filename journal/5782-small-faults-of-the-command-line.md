@@ -5,7 +5,7 @@ These were leads of the independent tests in [5614](5614-independent-tests-of-15
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A failover to a kept standby did not say that jobs may be missing. | Only `cell adopt` said so. | Any failover or dry run whose jobs have an unknown loss says to submit them again. One that promotes only jobs no longer says that it has nothing to promote. | `TestAFailoverThatMayDropJobsSaysToSubmitThemAgain` |
-| Its dry run, and status, said "no standby to promote". | The forecast had its own rule for which copy takes over, and that lacked the [fallback](5500-a-kept-standby-could-not-be-promoted.md). | It shares `Span.Heir` with the directory. | `TestForecasts` |
+| Its dry run, and status, said "no standby to promote". | The forecast had its own rule for which copy takes over, and that lacked the [fallback](bugs/5500-a-kept-standby-could-not-be-promoted.md). | It shares `Span.Heir` with the directory. | `TestForecasts` |
 | In a run of that failover on real processes, each figure of the dry run's forecast stood under the wrong heading. | A rename had put a space in one heading, and spaces separate them. | It is `NEW-HOME`. | `TestAForecastsFiguresAreUnderTheirHeadings` |
 | `node vouch` just after a restart was refused with `not_joined`, and advised `cell init`. | A node has no map until its store is open, and had one message for that and for a new cell. | A node whose folder names a cell says that it is starting. The command waits for each node that it names, until `--timeout`. | `TestANodeThatIsRestartingAdvisesNoNewCell`, `TestAVouchWaitsForANodeThatIsStarting` |
 
@@ -18,7 +18,7 @@ Two more were leads in [5008](5008-independent-tests-of-the-release-and-its-fixe
 
 If every node in `--addr` is still starting, `node vouch` is refused like any other command, and now says to try again.
 
-**Not changed: `node wait NODE` takes 2 s beside a silent cell.** It spends them once, looking for a [namesake](5588-one-node-name-in-two-cells.md). To give up sooner would miss one in a cell that is only slow, and pass the wrong node.
+**Not changed: `node wait NODE` takes 2 s beside a silent cell.** It spends them once, looking for a [namesake](bugs/5588-one-node-name-in-two-cells.md). To give up sooner would miss one in a cell that is only slow, and pass the wrong node.
 `node wait CELL/NODE` does not look if it is sent to that cell, and the manual now says so.
 
 ## Two later leads
@@ -37,13 +37,13 @@ We looked each one up in the journal, and read the code of those that no entry c
 
 | Lead | Result |
 | --- | --- |
-| A repeat with `wait_remote` after an adoption | [5043](5043-a-repeat-waited-for-no-standby.md) and [5414](5414-a-repeat-was-called-applied-with-no-standby.md) |
-| A probe starves a range whose commits are slow | [5320](5320-slow-writes-wait-for-their-deadlines.md). The variant with `clock_skew` was not tried. |
-| Redis goes on behind an unknown take | [5013](5013-behind-an-unknown-take.md) |
-| An undecodable request has no code; a very long table name | [5598](5598-an-undecodable-message-had-no-outcome.md), [5599](5599-a-long-name-ended-a-connection.md) |
+| A repeat with `wait_remote` after an adoption | [5043](bugs/5043-a-repeat-waited-for-no-standby.md) and [5414](bugs/5414-a-repeat-was-called-applied-with-no-standby.md) |
+| A probe starves a range whose commits are slow | [5320](bugs/5320-slow-writes-wait-for-their-deadlines.md). The variant with `clock_skew` was not tried. |
+| Redis goes on behind an unknown take | [5013](bugs/5013-behind-an-unknown-take.md) |
+| An undecodable request has no code; a very long table name | [5598](bugs/5598-an-undecodable-message-had-no-outcome.md), [5599](bugs/5599-a-long-name-ended-a-connection.md) |
 | A gRPC add whose condition fails on text reports 0 | True, and `store.proto` says so. The answer has `applied: false`. |
-| A backup stays at a node with a cut link; two restores at once | [5600](5600-a-backup-stayed-at-a-node-with-a-cut-link.md), [5041](5041-two-restores-were-mixed.md) |
+| A backup stays at a node with a cut link; two restores at once | [5600](bugs/5600-a-backup-stayed-at-a-node-with-a-cut-link.md), [5041](bugs/5041-two-restores-were-mixed.md) |
 | One range's outage of 100 to 120 s lets the other ranges' cuts lapse | True, but harmless. Cuts last 120 s and are renewed every 20 s, so that range's own cut can lapse after 100 s too. The backup fails with `cut_lost`. The manual said 2 minutes, and now says 100 s. |
-| `node wait` ignores a cut link; `node remove` denies its own removal | [5047](5047-node-wait-ignored-a-cut-link.md), [5015](5015-a-removal-that-denied-itself.md) |
+| `node wait` ignores a cut link; `node remove` denies its own removal | [5047](bugs/5047-node-wait-ignored-a-cut-link.md), [5015](bugs/5015-a-removal-that-denied-itself.md) |
 | `cell forget` is refused in the first 9 s after a start | Intended. The directory must have heard nothing from the cell for a whole lease. The command changes nothing, and a repeat works. |
-| The new `put --if-absent` prints an empty value at a fleet of `4cc6361b` | That server does not send the value ([3131](3131-the-value-of-a-failed-condition.md)). The upgrade replaces the command while the fleet is stopped. |
+| The new `put --if-absent` prints an empty value at a fleet of `4cc6361b` | That server does not send the value ([3131](bugs/3131-the-value-of-a-failed-condition.md)). The upgrade replaces the command while the fleet is stopped. |

@@ -4,10 +4,10 @@
 
 | Seeds | Failure | Cause |
 | --- | --- | --- |
-| 910487 | A lost delete | [5742](5742-a-replaced-standby-came-back-with-later-disks.md) |
-| 910220, 911507 | A lost job | [5743](5743-jobs-moved-to-an-empty-standby.md) |
-| 911536, 911689 | A lost write | [5744](5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md) |
-| 911706 | A lost write | [5745](5745-an-incoming-copy-was-dropped-before-its-comparison.md) |
+| 910487 | A lost delete | [5742](bugs/5742-a-replaced-standby-came-back-with-later-disks.md) |
+| 910220, 911507 | A lost job | [5743](bugs/5743-jobs-moved-to-an-empty-standby.md) |
+| 911536, 911689 | A lost write | [5744](bugs/5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md) |
+| 911706 | A lost write | [5745](bugs/5745-an-incoming-copy-was-dropped-before-its-comparison.md) |
 | 910087 | The fleet never settled | A fault of the simulation. Its client routed to a range that the cell's map had lost, if a new range had the same keys and generation. It now prefers the one in the map. |
 | 911257 | The fleet never settled | It passed once that was corrected, and was not examined. |
 

@@ -6,7 +6,7 @@ Each was made by a model that had written none of the code, on real processes an
 
 | Part | What ran | Found |
 | --- | --- | --- |
-| The core, with a record checked against the promises | 687,000 calls with 28 promotions and 35 drains under a new checker, and 786,000 under the earlier one | No lost write. ledger-1 and 2, and by reading, [5808](5808-a-pull-hid-a-clock-from-a-write.md). |
+| The core, with a record checked against the promises | 687,000 calls with 28 promotions and 35 drains under a new checker, and 786,000 under the earlier one | No lost write. ledger-1 and 2, and by reading, [5808](bugs/5808-a-pull-hid-a-clock-from-a-write.md). |
 | The clients and jobs, with TLS | 131,000 operations on counters through five interfaces, and 168 leases of tasks, with 7 failovers and 7 drains | No lost or doubled write. relay-1 to 5. |
 | Upgrades, recovery and backups | 21 upgrades from 8ccf7e51, each followed by restores, trusts or salvages; 5 backups; 2 interrupted restores. The README's first command balanced its books in a fresh clone. | porter-1 |
 
@@ -18,7 +18,7 @@ Each was made by a model that had written none of the code, on real processes an
 | Forgotten cells, salvages and the rescue of jobs | audit-1, an older bug that a fix had narrowed |
 | The fixes of those, and the event loop | last-1 to 3, which those fixes had caused. Their own fixes were checked with the tester's scripts, and by nobody else. |
 
-[5745](5745-an-incoming-copy-was-dropped-before-its-comparison.md), the syncs of the data folder, the wait of `node vouch`, the forecast and the trimming of tokens were only read.
+[5745](bugs/5745-an-incoming-copy-was-dropped-before-its-comparison.md), the syncs of the data folder, the wait of `node vouch`, the forecast and the trimming of tokens were only read.
 
 The changed tests were reviewed too. The first allowance for a starved drill was weaker in three ways, and was corrected. Two tests of known bugs had been dropped, and a story had lost its late reports; all three are back.
 Two tests of `cmd/cellstone` now run their large fleets without the race detector, which was judged acceptable.

@@ -1,7 +1,7 @@
 # A review of tasks' tokens, full disks, and the restored tests
 
 2027-01-01. An independent review of [550](550-what-a-tasks-token-may-do.md) to [552](552-evicting-tasks.md) and
-[570](570-a-loan-granted-after-the-final-checks.md) to [572](572-restoring-weakened-tests.md), and of the checks that
+[570](bugs/570-a-loan-granted-after-the-final-checks.md) to [572](572-restoring-weakened-tests.md), and of the checks that
 [521](521-the-record-of-a-failover.md) changed. The reviewer wrote none of that code. All runs were on a very busy machine.
 
 ```sh
@@ -34,7 +34,7 @@ the reserve, so that the tests and the drills run what a real node runs.
 ## A fault that was proved, and is not fixed
 **A token with only the role `jobs` can still reach another job's tables.** Tasks on a machine share a user. On real processes with TLS, a task of such
 a token read another task's token from `/proc/PID/environ`, and that token read a table which the first could not. Entry 550 and
-docs/security.md did mention this, but the table of roles said the opposite, and the help of `token create` still said that a task can write
+docs/operations/security.md did mention this, but the table of roles said the opposite, and the help of `token create` still said that a task can write
 every table. Both are corrected. The cure is a user or a container for each task, which is a change of design.
 
 We found no other way round a task's rights. We read the rule for every HTTP path, the native, Redis, gRPC and JSON listeners, the parsing of a

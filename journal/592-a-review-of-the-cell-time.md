@@ -27,7 +27,7 @@ that is behind: a node whose time is never agreed would then serve no such clien
 **3. A signer's clock could hide its next address for a year. Fixed.** The keyring keeps the address with the latest date, and a signer dates
 its entry as it starts, before it has a cell time. An entry is now always dated after the one that it replaces.
 
-**4. A clock that is slewed moves a range's time, and the range keeps the lead. Fixed afterwards, in [584](584-a-slewed-clock.md).** A range's time advances by at least its leader's
+**4. A clock that is slewed moves a range's time, and the range keeps the lead. Fixed afterwards, in [584](bugs/584-a-slewed-clock.md).** A range's time advances by at least its leader's
 monotonic clock. On Linux, a time service that slews the wall clock slews the monotonic clock too
 ([clock_gettime(2)](https://man7.org/linux/man-pages/man2/clock_gettime.2.html)). In a simulated cell of three, we ran the leader's clocks 8% fast
 until they were a second ahead, and put the wall clock right. Ten seconds later, another leader dated a write 624 ms ahead (measured).
@@ -39,7 +39,7 @@ excuse this, since `allowedError` grows with the drift.
 | Let the range's time follow the cell time's corrections | not built | Lags are measured on the range's time, so they could be understated. |
 | Run a range that is ahead slightly slow, say by 0.1% | not built | The lead would be gone in ten minutes (derived). The bound on lags must first be shown to allow for it. This is what we would try. |
 | Hand over at 100 ms | derived | It shrinks the lead without removing it, and a poor time service would move leaders. |
-| **State the limit** | chosen for now | docs/promises.md and docs/clocks.md claimed that no harm remains, and now say what does. |
+| **State the limit** | chosen for now | docs/promises/README.md and docs/concepts/clocks.md claimed that no harm remains, and now say what does. |
 
 **5. A node with no cell time deleted keys for Redis clients. Fixed.** A node without replicas uses its own clock until it reaches the cell
 controller, and serves Redis meanwhile. We restarted a batch node a day ahead, cut off from the controller alone. `EXPIREAT key <in an hour> NX`

@@ -1,6 +1,6 @@
 # A review of expiry, size limits and the extra load
 
-2027-01-01. Current. An independent review of [500](500-a-sweep-that-deleted-live-keys.md) to 504,
+2027-01-01. Current. An independent review of [500](bugs/500-a-sweep-that-deleted-live-keys.md) to 504,
 [510](510-one-bound-on-an-entry.md) to 512, and [562](562-the-extra-load.md).
 
 ```sh
@@ -61,7 +61,7 @@ dropping backlogs at that share, with every live node within its limit, and each
 | The extra load slows down while answers are slow | **Weaker.** Late answers after a fault raise its average too, so it could fall to a twentieth just when it matters. It now slows only for nodes with the race detector, for which it was added. |
 | Slow steps of background work end with the other faults | Sound. They were a new fault, and every check of progress presumes that faults have ended. |
 | The store's stress test, at 600 rounds | The file is as it was before it was shortened. |
-| `lag-limit` leaves out large requests and backups | It keeps all its earlier load, and the arithmetic in [563](563-a-large-entry-on-a-narrow-link.md) holds. The backup that fails on a narrow link remains a fault. |
+| `lag-limit` leaves out large requests and backups | It keeps all its earlier load, and the arithmetic in [563](bugs/563-a-large-entry-on-a-narrow-link.md) holds. The backup that fails on a narrow link remains a fault. |
 | The history checker | For the main load, no check is weaker. Each new allowance needs a Redis answer, a ttl, a size class or a large value. |
 | The size mutants run only on large seeds, and stop at the first failure | Stricter: that failure must be the expected one. |
 | Golden bytes of a heartbeat, and the text for a stalled stream | They follow changes that were made on purpose. |
@@ -71,7 +71,7 @@ dropping backlogs at that share, with every live node within its limit, and each
 - Every way of adding to an entry is counted. A batch's versions only rise, so a pull that leaves an entry out closes before all of them.
 - The halves of a Redis pipeline run in order, and the second is refused if the first's outcome is unknown.
 - The node's backlog limit spares a copy that knows it was failed over. One that does not know yet can lose its backlog, as it could by the range's
-  limit, and salvage then says that its list is partial. `docs/limits.md` had promised more.
+  limit, and salvage then says that its list is partial. `docs/reference/limits.md` had promised more.
 
 ## Left as it is
 - While a stream is steadily over 2 s behind, for any reason, no job can be submitted or passed on, because each attempt waits for a new write.

@@ -10,7 +10,7 @@
 Outside use had found fifteen faults, and each has since been fixed by somebody who knew the code. This check was made by somebody who had
 only the README, the docs and the binary, and who read code only after seeing something wrong. It began at commit 215afd2.
 
-It used local fleets of three cells and nine directory nodes, and one fleet that was set up by hand from docs/deploy.md, with TLS, on loopback
+It used local fleets of three cells and nine directory nodes, and one fleet that was set up by hand from docs/operations/deploy.md, with TLS, on loopback
 addresses. During most faults, 60 goroutines of the Go client each added to a counter and read it back, and set keys to expire in a minute.
 No counter was wrong, except for the writes that a failover dropped, and no key expired early. Every figure is from one run on a busy machine.
 

@@ -1,6 +1,6 @@
 # The promises, checked on separate machines
 
-2027-01-01. Status: one failure is open. Run 5 repeated the check after the fixes in [599](599-what-the-last-soak-found.md), and run 6 after the later work on speed.
+2027-01-01. Status: one failure is open. Run 5 repeated the check after the fixes in [599](bugs/599-what-the-last-soak-found.md), and run 6 after the later work on speed.
 Somebody who wrote none of the code under test made this check.
 
 ```sh
@@ -45,7 +45,7 @@ against the promises that the checker does not cover.
 | 6 | 179826e, with the slower disks of run 5 | 1,078,307 | 0 | 1 | Two, after the power loss on full disks: see below |
 
 ## What is promised, and what we saw
-The numbers are those of [docs/promises.md](../docs/promises.md). Figures are from run 3.
+The numbers are those of [docs/promises/README.md](../docs/promises/README.md). Figures are from run 3.
 
 | Promise | Result |
 | --- | --- |
@@ -122,12 +122,12 @@ writes' error code. Or the checkout load could back off while a write stays unkn
 
 **What run 6 does not show about the changes since run 5.** Its stores are small and its rates low, so it does not test warming up a large store, Bloom filters
 that fill, or flushes and compactions that fall behind. It does not overload a client, starve a node on purpose, or end an exit helper. It did use the checker's new
-surveys ([565](565-spans-and-streams-in-one-answer.md)), and no restarted node called its disk sick ([682](682-a-disk-that-only-looked-hung.md)).
+surveys ([565](bugs/565-spans-and-streams-in-one-answer.md)), and no restarted node called its disk sick ([682](bugs/682-a-disk-that-only-looked-hung.md)).
 
 ## Our own mistakes
 - **In run 1 the disks were not quite full.** ext4 refused further writes with 76 KiB left. We now take the last blocks with `fallocate`.
 - **We demanded that a node with a wrong clock lead nothing while every disk was full.** No other node is fit then. It led all seven ranges, and dated nothing wrongly.
-  docs/clocks.md allowed that, and docs/promises.md now says so. The clock now stays wrong after space is freed, and the same check is made then.
+  docs/concepts/clocks.md allowed that, and docs/promises/README.md now says so. The clock now stays wrong after space is freed, and the same check is made then.
 - **In run 2, two of 57,756 writes were refused as `overloaded` in the part with wrong clocks,** one of them when no clock was wrong. The recorder gives one write in twenty
   a timeout of 2 ms, and the record did not say which. Our script guessed from durations and codes. The client's code shows that both must have been such calls,
   since neither client had used up its retries (derived). The record now marks them, and the script excuses exactly those. Run 2 cannot be judged that way.
@@ -140,7 +140,7 @@ surveys ([565](565-spans-and-streams-in-one-answer.md)), and no restarted node c
 | 591: the lost case of `TestMemoryLimit` | As strict. It has the same task, limits and expectation, and it ran with cgroups. |
 | [561](561-the-exact-cut-off.md): the exact cut-off | Stricter than the window, and as strict as the first check. We made three mutants of our own, two of them by 1 µs, and it caught each. |
 | [562](562-the-extra-load.md): the extra load | As strict, by reading. Each new exception in the checker needs a Redis call, a ttl or a request at a size limit, and the main load has none. But `drill record` still slowed the extra load whenever answers were slow, as in a fault. It no longer does. |
-| [563](563-a-large-entry-on-a-narrow-link.md): `lag-limit` leaves out large requests and backups | As strict as before, since it never had them. No drill sends a large request to a table with a lag limit behind a narrow link. |
+| [563](bugs/563-a-large-entry-on-a-narrow-link.md): `lag-limit` leaves out large requests and backups | As strict as before, since it never had them. No drill sends a large request to a table with a lag limit behind a narrow link. |
 
 We did not examine again the other rows of 591's table, which are that reviewer's verdicts on other people's changes.
 
@@ -153,7 +153,7 @@ Run 6 caught it too, but with only one finding, so the margin is thin.
 At the end of run 5 the fleet was serving, but status did not call it settled. Its only listed problem was the failed-over cell that had not been salvaged. We did not find out why.
 
 Seven times in run 4, a restarted node called its disk sick for 5 s. A sync is timed from the start of the event loop's iteration, so a long log replay can look like a hung disk (derived).
-[682](682-a-disk-that-only-looked-hung.md) confirms that, and fixes it.
+[682](bugs/682-a-disk-that-only-looked-hung.md) confirms that, and fixes it.
 
 In run 3, 4 s into a cut link, eleven remote reads timed out within 2 s, and five ranges of that cell then elected a new leader. No cause was
 logged, and the other runs did not show it. A disk or a virtual machine that hung for a second would explain it, but we have no evidence of either.

@@ -29,7 +29,7 @@ another small write                                               the standby is
 
 The exemption now lasts for exactly as long as the bytes are counted. The first tests missed this because their store took every entry at once.
 
-**2. A lag limit could be passed by 11% while a range's time was slowed** (`5b6c966`, fixed in `bbe0687`). See [584](584-a-slewed-clock.md).
+**2. A lag limit could be passed by 11% while a range's time was slowed** (`5b6c966`, fixed in `bbe0687`). See [584](bugs/584-a-slewed-clock.md).
 
 **3. Silent cells could stop all large commands to a busy cell** (`9d34684`, fixed in `18b90d4`). At the node's limit, one small command that
 was waiting for a cell was enough to refuse a large one.
@@ -39,7 +39,7 @@ leader can leave a joint configuration while the incoming voter is still empty. 
 
 ## Can a refill lose a write?
 
-`cc1886e` lets a candidate in a joint configuration send snapshots to empty voters ([582](582-a-joint-range-with-empty-voters.md)). We checked it
+`cc1886e` lets a candidate in a joint configuration send snapshots to empty voters ([582](bugs/582-a-joint-range-with-empty-voters.md)). We checked it
 by argument, with old voters {A, B, C}, new voters {A, B, D}, and L for the entry that leaves the joint configuration.
 
 | Attack | Why it fails |

@@ -29,7 +29,7 @@ We use both ideas. But a rate that is low enough for a narrow link protects nobo
 
 | Option | | Why, or why not |
 | --- | --- | --- |
-| A fixed deadline for every large frame | Not built | A large entry could never cross a narrow link. [563](563-a-large-entry-on-a-narrow-link.md) was such a fault. |
+| A fixed deadline for every large frame | Not built | A large entry could never cross a narrow link. [563](bugs/563-a-large-entry-on-a-narrow-link.md) was such a fault. |
 | Take memory as the bytes arrive | Not built | Slow senders would hold little. But the memory can fill with halves of frames, and then healthy senders must be disconnected. |
 | Close the oldest connection whenever the memory is full | Not built | It never waits. But a burst from healthy peers would reset their connections, and a reset starts elections. |
 | A second connection to each peer, for small messages | Not built | Heartbeats would never wait. But package rejoin relies on the order of a peer's messages, and bulk traffic would still need a limit. |

@@ -35,6 +35,6 @@ On the fixed code, the 16 seeds of the usual run once had no adoption with `--no
 ## What is left
 
 On c74483f4, 4 of 500 new seeds from 8100000 fail: 8100102, 8100172, 8100257 and 8100294. In each, a home is restored to before deletes that it took while the directory was down, and no salvage lists one of them.
-Seed 17 on 8defe093 has the same steps and symptom. That was hasty-3, [a fault of the check](6200-a-lost-delete-of-a-key-that-had-expired.md).
+Seed 17 on 8defe093 has the same steps and symptom. That was hasty-3, [a fault of the check](bugs/6200-a-lost-delete-of-a-key-that-had-expired.md).
 
 [6201](6201-a-salvage-lists-jobs.md) adds the salvage of jobs, and [6202](6202-tables-and-carts-in-the-search-of-recoveries.md) tables and carts.

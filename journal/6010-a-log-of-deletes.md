@@ -18,7 +18,7 @@ A saturated link and one lost cell were enough.
 
 | Option | Result |
 | --- | --- |
-| Tombstones among the new home's rows | Built and dropped in [5747](5747-tombstones-in-the-new-home.md). It could not fix the last three either. |
+| Tombstones among the new home's rows | Built and dropped in [5747](bugs/5747-tombstones-in-the-new-home.md). It could not fix the last three either. |
 | Pick the deletes out of the backlog when it overflows | Free with a healthy standby, but every replica would read 256 MiB while it applies one entry. It does nothing for a kept standby. Not built. |
 | A log ordered by clock, stored and trimmed like the backlog | This was the proposal. Not built; see below. |
 | **A log ordered by position, in two slots** | Chosen. |
@@ -40,7 +40,7 @@ The log follows the backlog's floor only while no copy that could be promoted is
 
 ## Wrong guesses
 
-- "A row is confirmed if its version is below the standby's watermark." A watermark can lie among the versions of an entry, which the standby then lacks as a whole ([152](152-a-watermark-inside-an-entry.md)). The floor stops before that entry.
+- "A row is confirmed if its version is below the standby's watermark." A watermark can lie among the versions of an entry, which the standby then lacks as a whole ([152](bugs/152-a-watermark-inside-an-entry.md)). The floor stops before that entry.
 - The first version also listed deletes from before the cut-off, after a restore, and left the new home to confirm them as it does rows. But a home cannot show that it has had a delete. It would have confirmed a later write of the key,
   and left a lone delete of a live key in the list. Those deletes are still left to the comparison.
 
@@ -48,7 +48,7 @@ Both were found by reading.
 
 ## A delete by a moved home
 
-[5741](5741-new-keys-stay-new-after-a-move.md) left a miss: after a failover, a row says only whether its key is older than that. The log does not close it, because a home that was restored unnoticed may have had no follower, or one that confirmed the delete.
+[5741](bugs/5741-new-keys-stay-new-after-a-move.md) left a miss: after a failover, a row says only whether its key is older than that. The log does not close it, because a home that was restored unnoticed may have had no follower, or one that confirmed the delete.
 The comparison now offers such a copy every key that the present home has written. That errs toward listing, in a list that was already `uncertain`.
 
 ## Cost

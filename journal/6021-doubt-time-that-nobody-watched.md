@@ -1,5 +1,7 @@
 # Doubt time that nobody watched (records-27)
 
+> **Superseded in part.** [6210](6210-no-key-expires-by-an-unchecked-time.md) and [6700](6700-a-cell-that-is-behind-takes-the-fleets-time.md) tightened its rules.
+
 ## The problem
 
 The cell time followed any majority of a cell's clocks. If those jumped ahead, every key whose ttl lay within the jump expired for good, even in a fleet whose other cells

@@ -1,12 +1,12 @@
 # A standby that may have gone back
 
 **The problem.** A standby that is restored as a whole agrees with itself, and only its home can tell that it lacks accepted jobs and writes that waited for it.
-With the home gone, the directory guessed, from earlier reports and from how long the standby's processes had run ([945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md), [5724](5724-a-restored-standby-dropped-jobs-with-no-warning.md)). The guess was wrong in both directions.
+With the home gone, the directory guessed, from earlier reports and from how long the standby's processes had run ([945](bugs/945-a-new-directory-leader-and-a-restored-standby-of-jobs.md), [5724](bugs/5724-a-restored-standby-dropped-jobs-with-no-warning.md)). The guess was wrong in both directions.
 
 - It missed a restore to a time when the directory heard neither cell (probe-2: 8 of 8 jobs went unnamed), and one that lost only the last second.
 - After a quick rolling restart, a stream at rest recalled a lag longer than any process had run. Lag and uptime grow alike, so the failover was refused for ever.
 
-Two suspects had the same root. A standby with nothing since a move had no watermark to be held to ([5505](5505-one-range-went-back-during-a-failover.md)), and the guard against an expired key's return went by the start of the asked node ([5303](5303-an-expired-key-returned-at-a-restored-standby.md)).
+Two suspects had the same root. A standby with nothing since a move had no watermark to be held to ([5505](bugs/5505-one-range-went-back-during-a-failover.md)), and the guard against an expired key's return went by the start of the asked node ([5303](bugs/5303-an-expired-key-returned-at-a-restored-standby.md)).
 
 **The rule.** Old disks always come with a cold range, and restarts in turn never do. The stream table's ranges now count their reopenings, and a head stores the count at which each member was last verified.
 Any disks therefore have a count below the one that they will have once they run. `fleet.Verification.MayHaveGoneBack` is the one answer. The uptime, the directory's memory of watermarks and the age of the last trust are deleted.

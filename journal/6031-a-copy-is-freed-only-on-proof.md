@@ -19,7 +19,7 @@ So the home is closed exactly as if it were below a mark, with the same status a
 Two suspects had the same root, and stories showed both. A next standby is given up after its home has been silent for 15 s, which any restore takes, and was erased at once.
 And a forgotten cell that returned freed its copy as soon as the home served, even if that had been restored and adopted.
 
-Such a copy now stays in its cell's own record ([5740](5740-a-forgotten-cell-returned-too-early.md)) until every range of the home is open, and has answered for it.
+Such a copy now stays in its cell's own record ([5740](bugs/5740-a-forgotten-cell-returned-too-early.md)) until every range of the home is open, and has answered for it.
 
 | The home's ranges | The copy |
 | --- | --- |

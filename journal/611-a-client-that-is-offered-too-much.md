@@ -46,7 +46,7 @@ second and recovered as quickly.
 
 **The target of 85% is missed when the callers' own work fills the process.** In a profile of the drill, `context.WithTimeout` alone took 38% of
 the CPU, much of it in growing each new goroutine's stack, and the client's `Get` and `Add` took 13%. The generator sent under 1% of its load on time. No refusal is
-cheap enough to make up for that. A server has to limit the requests that it accepts, and [the docs](../docs/client.md) say so.
+cheap enough to make up for that. A server has to limit the requests that it accepts, and [the docs](../docs/applications/client.md) say so.
 
 ## A cell or an item that is the limit
 One run of the drill, with three nodes on 3 cores and the limit of 256:

@@ -1,5 +1,7 @@
 # Callers' own ids stay in Pebble, and retry files take dated ids only
 
+> **Superseded in part.** [6500](6500-own-ids-in-sorted-runs.md) replaced all but its last three decisions.
+
 - Date: 2027-01-10. Status: replaced by [6500](6500-own-ids-in-sorted-runs.md), except for its last three decisions. It replaced [3840](3840-undated-request-ids-leave-pebble.md).
 - Repeat: `go test ./internal/storage/store -run - -bench Checkout -benchtime 3000000x`, with and without `-dated`.
 

@@ -7,13 +7,13 @@ the faults were in new code that merged cleanly and went round a fix. We read bo
 
 | Fix | The new path | Now | Test |
 | --- | --- | --- | --- |
-| Waiting writes have their own share of memory ([5320](5320-slow-writes-wait-for-their-deadlines.md)) | A table can make every write wait, which was decided after admission. With a cut standby, 262 of 400 writes were refused, and so was a read. | `Submit` asks the table too. | `TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory` |
+| Waiting writes have their own share of memory ([5320](bugs/5320-slow-writes-wait-for-their-deadlines.md)) | A table can make every write wait, which was decided after admission. With a cut standby, 262 of 400 writes were refused, and so was a read. | `Submit` asks the table too. | `TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory` |
 | A store with a bad sector is set aside | Retry files are in a subfolder. Only the first failed read was kept, and the node may survive that one. | Any depth counts, and 16 files are remembered. | `TestAReadThatFailedOnceDoesNotHideALaterBadSector` |
 | Requests are counted before the clocks are read | The intake had moved. | The turn counts, and passes the count. | `TestNoRequestIsJudgedByATimeFromBeforeItArrived` |
 | A planned stop leaves a seal | The loop now sleeps in `epoll`, and the seal did not wake it. | Every event goes through `postWithin` or `offer`. | `TestASealWakesAnIdleLoop` |
 | A fleet's restore is claimed in its map | A drop read the old row. | It asks for the claim. | `TestATableIsNotDroppedWhileItsFleetIsBeingRestored` |
 | Schedulers know of revocations | Their constructor had moved. | It is passed. The node's tests of tokens had not noticed. | `TestASchedulerInAFleetIsGivenEveryFieldOfItsConfig` |
-| Redis refuses what waited behind an unknown command ([5013](5013-behind-an-unknown-take.md)) | Cart commands pass through no lane. | Those whose bytes had arrived are refused. | `TestWhatWaitedBehindAnUnknownCartCommandIsRefused` |
+| Redis refuses what waited behind an unknown command ([5013](bugs/5013-behind-an-unknown-take.md)) | Cart commands pass through no lane. | Those whose bytes had arrived are refused. | `TestWhatWaitedBehindAnUnknownCartCommandIsRefused` |
 
 The first draft of the last test passed without the fix. It lost an answer until the timeout, and the rule for stalls already refuses what was sent before one. The gap is only an early doubt:
 an interrupted attempt, and then a final error. We mark the position in the socket, and not a time, because dates are coarse, and would refuse a client that had waited for its reply.

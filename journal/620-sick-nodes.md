@@ -1,7 +1,7 @@
 # A node that is slow but alive
 
 2027-01-01. Status: current. Commits: "sickness: a node that is much slower than its peers gives up its leaderships", and those that follow it.
-The rules are in [docs/sick-nodes.md](../docs/sick-nodes.md). [621](621-a-lossy-link.md) is about packet loss.
+The rules are in [docs/concepts/sick-nodes.md](../docs/concepts/sick-nodes.md). [621](621-a-lossy-link.md) is about packet loss.
 
 ```sh
 journal/620-measure.sh ./cellstone 0 4 60000 cpu disk     # or: neighbors loss

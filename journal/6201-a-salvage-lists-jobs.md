@@ -31,7 +31,7 @@ The random search of recoveries used to excuse all the jobs of a span that a com
 Seed 8300061 of that version then lost a job. A home was restored to before it had its copy, and the backfill of its next standby was given up. That copy had the job, and was erased, because copies of jobs were exempt from
 the proof of 6031, and from being kept when ahead. Both exemptions had the same reason, that no salvage could list them, and both are deleted.
 
-A story then showed the loss that [5720](5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md) had left. An adoption preferred an old standby for its later change, although that had been restored to the middle of its backfill,
+A story then showed the loss that [5720](bugs/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md) had left. An adoption preferred an old standby for its later change, although that had been restored to the middle of its backfill,
 and the home's copy was erased. That copy is now kept for a salvage. A move to a working standby keeps nothing, since that has been audited, and no operator is there to salvage.
 
 ## Cost

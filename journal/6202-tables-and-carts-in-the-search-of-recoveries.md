@@ -36,7 +36,7 @@ A seed takes about 10 s of one core, and the machine was shared, so we ran about
 | 8600231 | hasty-5 | During a drain, a table is altered to have no standby. The directory stops, and the home is restored to before that. It opens with no marks and no follower, although a retired copy has a later write. |
 | 8610154 | hasty-6 | A table gets a feed, its home is cut off, and a surge of 4 KiB values follows. The feed may only have doubled the last entry, but we have not traced it. |
 
-They were closed later, in [6203](6203-jobs-keep-their-old-home-until-they-have-two-copies.md) and [6204](6204-a-home-restored-to-before-it-lost-its-standby.md).
+They were closed later, in [6203](6203-jobs-keep-their-old-home-until-they-have-two-copies.md) and [6204](bugs/6204-a-home-restored-to-before-it-lost-its-standby.md).
 In hasty-6 the check was wrong. The backlog was one entry, of five writes and their feed, and the check allowed only 16 KiB for the newest entry.
 
 ## What remains

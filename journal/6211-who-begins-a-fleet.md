@@ -14,7 +14,7 @@ That directory sees just what the first directory of a new fleet sees. Only a pe
 | Wait longer than 5 s | Old cells can be down for any time, and every new fleet would wait. |
 | `cell init --replaces` for the directory | It breaks nobody, but the default stays unsafe, and the flag is needed just when people are in a hurry. |
 | Begin by itself only with cells that are older than the directory | A new cell can be founded while the directory is down. |
-| Let a fleet that has no keys yet give way to an older one | Folders are bound to a fleet for life, which is what keeps a wrong `--directory` harmless ([706](706-fleet-id.md)). |
+| Let a fleet that has no keys yet give way to an older one | Folders are bound to a fleet for life, which is what keeps a wrong `--directory` harmless ([706](bugs/706-fleet-id.md)). |
 | **The first table is made only on request** | Chosen. |
 
 It costs less than it seemed to. The deployment guide of `8defe093` already ends with `table create default`, and `fleet up` and `dev up` already sent it. Two of our tests had relied on the wait.

@@ -14,7 +14,7 @@ Each was played once, three at a time on five busy cores.
 | Lost data, wrong answers | 52 | 50 | | leads-1, fleet-3 | |
 | Outages, security, jobs, false reports | 64 | 58 | records-6, records-12 | core-4, core-5, callers-4 | core-2 |
 
-**core-2 had come back.** New nodes left a full cell refusing writes for over two minutes. A move off a full disk began at once only if it evened the table out ([5124](5124-replicas-never-left-a-full-disk.md)),
+**core-2 had come back.** New nodes left a full cell refusing writes for over two minutes. A move off a full disk began at once only if it evened the table out ([5124](bugs/5124-replicas-never-left-a-full-disk.md)),
 and a table now starts with one range, which no move evens out. So each move waited for `--dead-after`, which a new controller counts afresh. The story of the first fix had seven ranges, and three of them
 refused writes meanwhile, which its transcript had accepted. A range that refuses writes now moves at once, and the script passes after 58 s. We kept the wait for a range with one full disk, which often frees itself.
 

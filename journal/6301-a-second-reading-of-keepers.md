@@ -1,5 +1,7 @@
 # A second reading of keepers
 
+> **Superseded in part.** [6720](6720-keepers-by-default.md) made keepers the default.
+
 - Tests: `internal/lab/sim/keeperfaults_test.go`, and `cellstone drill keepers` in a program that is built with `-tags keepers`
 
 **The problem.** [Keepers](6300-the-keepers-log.md) were behind their gate, with one suspected loss and several weaknesses. Somebody who had not written them read all their code against the design.
@@ -75,4 +77,4 @@ Plain writes took 272, 150 and 138 µs of CPU time with a keeper, against 205, 1
 - After an adoption, a span's first keeper begins with a gap. Until the backfill ends, it confirms new writes, but no retry.
 - An unverified keeper that an operator accepts leaves an inventory without a demand for a repair, as an unverified standby does.
 - The simulation cannot give a new cell an old one's name, so that is tested only in the directory.
-- To open the gate, delete the two files `keepers_on.go`, `keepers_off.go`, and the mentions of `-tags keepers` in the changelog and `docs/keepers.md`. Add `Keepers` to the drills, and give the default in `docs/inventories.md`.
+- To open the gate, delete the two files `keepers_on.go`, `keepers_off.go`, and the mentions of `-tags keepers` in the changelog and `docs/concepts/keepers.md`. Add `Keepers` to the drills, and give the default in `docs/operations/inventories.md`.

@@ -1,5 +1,7 @@
 # What slows a new leader, and a node that returns
 
+> **Superseded in part.** [3401](3401-filters-that-survive-a-restart.md) replaced these filters.
+
 - Date: 2027-01-01. Status: current.
 - Winners: "store: followers keep their Bloom filters, which also hold undated request IDs", "replica: pace the old entries that a follower is sent, and divide a replay
   among iterations", and "store: followers index request IDs as they apply them". The loser of each is its parent.

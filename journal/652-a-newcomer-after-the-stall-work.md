@@ -5,7 +5,7 @@
 
 ## What was done
 The reviewer read only the README and `docs/`, ran `demo`, and started the default fleet with `dev up --detach`. An HTTP server in a separate module followed
-[client.md](../docs/client.md): one client, and a goroutine, a deadline of 1 s and the caller's own request id for each call. For 50 s it was sent 500 guarded
+[client.md](../docs/applications/client.md): one client, and a goroutine, a deadline of 1 s and the caller's own request id for each call. For 50 s it was sent 500 guarded
 decrements a second on 100 items, each followed by a read. One in ten was repeated 2 s later, and each unknown one until it had an answer.
 
 The driver checked that no two decrements of an item returned the same sum, that no sum or read missed an earlier answer, that "sold out" came only once enough had
@@ -40,8 +40,8 @@ passed their checks, on three nodes. With `--enforce-targets`, `calm` exited wit
 ## Found, and not changed
 1. **A lossy node and one more failure stall checkout for seconds.** On three nodes at 1,000 writes/s, we ran `dev slow east-1-n3 --loss 10%`, and 5 s later
    `dev kill east-1-n2`. The longest stalls of three runs were 1,003, 2,150 and 1,334 ms, with 1,787 to 2,392 errors in each, and no wrong answer. Every majority
-   then includes the lossy link, so this is to be expected. But [P17](../docs/promises/p17-no-stall.md) states no such condition, and status
-   still counts the sick node in `can_lose`. The limits in [sick-nodes.md](../docs/sick-nodes.md#limits) now say so.
+   then includes the lossy link, so this is to be expected. But [P17](../docs/promises/storage.md#p17-a-failure-does-not-stall-checkout) states no such condition, and status
+   still counts the sick node in `can_lose`. The limits in [sick-nodes.md](../docs/concepts/sick-nodes.md#limits) now say so.
 2. **A request whose own deadline passes in a node's queue counts as refused for load.** The drills' `hasty` calls have deadlines of up to 2 ms, and all four recorded calls
    that ended as `overloaded` in `calm` and `sick-node` were hasty. `sick-node` missed its target of no refusals by 3 to 6 in all four scenarios, while no checkout
    call failed, so those calls are the likely cause. From the code, one such refusal also marks the node as overloaded for a while, which slows its streams, repair and

@@ -13,7 +13,7 @@ We found two regressions that can cost time in unusual conditions. Temporary tes
 
 ## 1. An event loop that is often very late hides a hung disk
 
-[682](682-a-disk-that-only-looked-hung.md) times the waits for the disk afresh whenever the event loop is 500 ms late, and it does so any number of times for one write.
+[682](bugs/682-a-disk-that-only-looked-hung.md) times the waits for the disk afresh whenever the event loop is 500 ms late, and it does so any number of times for one write.
 A disk whose writes hang and whose reads are very slow could keep the loop that late. We gave the scripted node of `multiraft/disk_test.go` a sync that never ends,
 and 60 rounds of 400 ms of short iterations followed by one iteration of 1 s.
 

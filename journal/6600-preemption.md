@@ -1,5 +1,7 @@
 # Preemption
 
+> **Superseded in part.** [6750](6750-a-quota-holds-across-a-cut.md) amends it.
+
 - Date: 2027-01-10. Status: current.
 - Problem: a trial as a new user found that batch work of priority 0 kept a lost checkout task queued for over 32 s. So checkout's pool could take no batch work, and most of the fleet idled.
 

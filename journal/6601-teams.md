@@ -1,5 +1,7 @@
 # Teams, and a quota over many cells
 
+> **Superseded in part.** [6750](6750-a-quota-holds-across-a-cut.md) amends it.
+
 - Date: 2027-01-10. Status: current.
 - Problem: one team's 200 tasks kept another's queued, and every token with the role `jobs` could stop any job. A quota is for the fleet, but each cell schedules alone.
 

@@ -20,7 +20,7 @@ A report could be from just after such a restart, and before the stream has foun
 
 - Test: `TestStoryNoWriteWaitsForAStandbyThatIsBeingRemoved`
 
-[6204](6204-a-home-restored-to-before-it-lost-its-standby.md) left a snapshot between `table alter` and the drop undetected, and widened an assumption for it. Those disks do look like a power cut's. But they need not lack anything.
+[6204](bugs/6204-a-home-restored-to-before-it-lost-its-standby.md) left a snapshot between `table alter` and the drop undetected, and widened an assumption for it. Those disks do look like a power cut's. But they need not lack anything.
 
 | Option | Result |
 | --- | --- |

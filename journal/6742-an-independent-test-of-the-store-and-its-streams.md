@@ -9,7 +9,7 @@ So it has three more loads, in `internal/mass`. Each key there has one owner, wh
 
 ## What it found
 **No write was lost beyond what a failover stated, no id was applied twice within its window, no key went early or came back, and no node vouched for a bad disk.** There were two outages, and both are fixed:
-[deletes that freed nothing](6740-deletes-that-freed-nothing.md), and [questions that starved the metadata range](6741-questions-that-starved-the-metadata-range.md).
+[deletes that freed nothing](bugs/6740-deletes-that-freed-nothing.md), and [questions that starved the metadata range](bugs/6741-questions-that-starved-the-metadata-range.md).
 
 ## What ran
 There were 43 runs, of 185 minutes with their starts and their checks, on four cores of a machine whose load was 115 to 370. Three or four ran at once. Most tested 46fc7872, and the last four 66f5562b.

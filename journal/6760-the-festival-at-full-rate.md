@@ -68,7 +68,7 @@ A standby's span has four or five ranges, which never split for load. One node l
 - **A span was taken back from its workers as soon as they had it,** 11 times in 16. A node's first pull takes eight round trips, the inherited window closed meanwhile, and the link seemed narrow. Each time, the receiver dropped up to 150 MB.
   A worker now connects first. None of the next cluster's nine divisions was taken back. That did not cure the lag, since workers do not make a standby apply faster.
 - **The benchmark showed stalls of 11 s that never happened.** It charged a write that was retried after a split to the new range, from when it was first due. Some of 4081's longest stalls may have been such.
-- The benchmark of carts called it wrong when a failover dropped a durable shard's hold, which [P29](../docs/promises/p29-durable-orders.md) allows. Its copies could not hold carts at all.
+- The benchmark of carts called it wrong when a failover dropped a durable shard's hold, which [P29](../docs/promises/carts.md#p29-a-durable-inventory-loses-no-order-and-needs-no-operator) allows. Its copies could not hold carts at all.
 
 ## Durable carts
 The callers were inside their regions, with one process on each machine. Each cell had ten shards, with keepers. The carts had deep stock, and a fifth were held first. The standing order was `--failover-after 5s --max-loss 30s`.

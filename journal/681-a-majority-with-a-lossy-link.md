@@ -1,6 +1,8 @@
 # A majority that includes a lossy link
 
-2027-01-01. Status: current. This is an investigation, and changes no code. The miss became the bug [review-1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md), which has since been fixed.
+> **Superseded** by [1860](bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md), which mended the stall.
+
+2027-01-01. Status: current. This is an investigation, and changes no code. The miss became the bug [review-1860](bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md), which has since been fixed.
 
 ```sh
 cellstone dev up --detach --cells 1 --nodes 3 --batch 0
@@ -39,6 +41,6 @@ thousand therefore holds up its connection for 600 ms, and one in ten thousand f
 | Keep the leader while no other majority exists | *Not built* | It would save the elections, but the gaps alone are twice the limit. |
 | Send each frame on several connections | *Not built* | It needs reordering and deduplication in the transport, for a double fault. |
 | A shorter least retransmission timeout | *Not built* | It is a setting of the operator's kernel (`ip route ... rto_min`), which a local fleet cannot test. |
-| **Keep it as a known miss** | | [sick-nodes.md](../docs/sick-nodes.md#limits) tells operators to mend or drain a sick node, although checkout looks well. |
+| **Keep it as a known miss** | | [sick-nodes.md](../docs/concepts/sick-nodes.md#limits) tells operators to mend or drain a sick node, although checkout looks well. |
 
 We also saw that the lossy node calls itself well 5 s after the kill, because it then has only one link. That is now among the documented limits.

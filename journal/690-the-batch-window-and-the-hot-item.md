@@ -42,7 +42,7 @@ At the start of an overload, requests are served after 400 ms, where it allows 1
 Three nodes had 6 cores each, and four blocking clients had 8 each. A fifth client sent 3,000 writes a second to other keys. The machines were virtual, with a round trip of 2 ms, and their speed varies.
 The load also writes an order for every three decrements. Each figure is *measured* in one run of 8 or 10 s. In every run with a figure for the item, all orders were read back and the stock balanced.
 
-The second set of machines had the changes of [691](691-room-in-a-bloom-filter.md) and [692](692-why-an-overloaded-client-collapsed.md). It was slower: with no hot item, the other keys' p99 was 20.5 ms, against 8.9 ms on the first.
+The second set of machines had the changes of [691](bugs/691-room-in-a-bloom-filter.md) and [692](692-why-an-overloaded-client-collapsed.md). It was slower: with no hot item, the other keys' p99 was 20.5 ms, against 8.9 ms on the first.
 
 | Decrements/s offered | Machines | Adaptive: completed | Other keys' p99, ms | Fixed: completed | Other keys' p99, ms |
 | --- | --- | --- | --- | --- | --- |

@@ -54,7 +54,7 @@ With more cores, a request with no client cost 7.6 to 9.5 µs, and one with a cl
 rate fills the processors, then merely refusing three times that rate fills them too. To complete 85%, a refusal would have to cost under 7% of a success (*derived*: 0.85 + 2.15 × 0.07 = 1).
 
 **The miss is therefore inherent when the callers' processors are the limit.** The generator falls behind with no client at all, so no client can make those failures prompt, or spare the process that backlog afterwards.
-A server has to limit the requests that it accepts, as [the docs](../docs/client.md) say.
+A server has to limit the requests that it accepts, as [the docs](../docs/applications/client.md) say.
 
 This does not excuse the case of entry 611, which offered 360,000 writes a second to 12 cores. With no client, the callers keep up there on 5.6 cores, so a better client could do more than the 38 to 63% of 120,000 that ours completes.
 We have not established why a request costs 20 µs there although most are refused.

@@ -7,10 +7,10 @@ Nearly every fix changes the timing, so these came first. No seed and no limit w
 | --- | --- | --- | --- |
 | `TestSeeds` | In 4 of 16 series of 36 seeds | The test. It demands a split by size, and left it to a draw of 10% whether any range grew that large. | Every twelfth seed has large values and a small limit. The four series (from 7000109, 7000145, 7000289 and 7000433) now pass. |
 | `TestStoryABackfillFinishesUnderSteadyWritesWithLittleMemory` | On about half of all seeds | The product | The bugs cells-6 and cells-7 are fixed. |
-| `TestStoryAFailoverNamesANewHomeThatDoesNotServe` | On 5 of 82 seeds | The product | See [851](851-a-new-home-that-was-named-as-closed.md). |
+| `TestStoryAFailoverNamesANewHomeThatDoesNotServe` | On 5 of 82 seeds | The product | See [851](bugs/851-a-new-home-that-was-named-as-closed.md). |
 | `TestStoryEntriesForALeadersStuckStoreAreBoundedAcrossRanges` | On 5 of 583 seeds | The simulation. Its comparison of replicas flushed a store that the story had slowed, and so undid the scene. | The comparison spares a slowed store, as it already spared a hung one. |
 | `TestStoryAStreamWaitsForATableThatItHasNotHeardOf` | On 1 of 32 seeds | The story. Its client took routes from a random cell, and one cell was kept from learning the route. | The client asks the span's home. |
-| Two tests of package `sickness` | On 16 and 4 of 40 seeds | Partly the product | See [852](852-packet-loss-that-begins-everywhere.md). Their draws depend on no other package. |
+| Two tests of package `sickness` | On 16 and 4 of 40 seeds | Partly the product | See [852](bugs/852-packet-loss-that-begins-everywhere.md). Their draws depend on no other package. |
 
 The review also showed that the two changed stories are as strict as before: each still fails when the mechanism that it tests is taken out.
 

@@ -1,926 +1,95 @@
 # Journal
 
-One file for each key decision: the problem, the options and their numbers, the choice, and what we got wrong.
-Entries are history, and are not kept up to date. `docs/` says how things are now.
-Entries before 3210 use some names that the code has since dropped, which [3210](3210-standard-names.md) lists.
+Each entry gives a problem, the options with their numbers, the choice, and what we got wrong. Entries are history, and [the manual](../docs/README.md) says how things are now.
+One that a later entry has replaced says so under its title. Those before [3210](3210-standard-names.md) use names that it lists, and a figure marked *derived* is arithmetic.
+"The prototypes" were throwaway programs, with no faults, reads or snapshots.
 
-Numbers are grouped by area: 001 the core, 010 the client, 020 the benchmark, 030 local fleets, 040 the control plane,
-050 the simulation, 060 drills, 070 reviews, 080 measurements, from 100 the work between cells, 160 the last gaps in one cell, 170 those between cells, and 180 how a stream gains a span.
-185 is a review of the faster store, and 190 a check of the promises from outside. From 200 comes the scheduler, and from 220 tasks on a node. From 230 come the fence for tasks, and loans. From 240 come the drills of jobs.
-At 250 jobs enter the simulation.
-From 260 come the drills of overload, the retry budget, and headroom.
-270 is admission, and 271 how a lost cell's neighbors are kept. From 300 comes the work on speed.
-From 320 come the benchmark's cases, and the cost of its load.
-304 is a standby's two copies, 305 a trial of the deployment guide, and 330 a cell that its own load kept down.
-From 400 come TLS, tokens and the event log; from 420 the Redis door; from 430 the console and the metrics; and from 440 backups and rolling restarts.
-450 is a review of security, the Redis door and backups.
-460 is what the checker lets a failover excuse, and 461 a second check of the promises from outside.
+This page lists the decisions that still stand. The other entries here are smaller decisions, measurements and independent reviews. Reports of single bugs are in [bugs](bugs/README.md).
 
-"The prototypes" are throwaway programs that were measured before the project began, on a 32-core virtual machine. They
-had no faults, reads or snapshots. A figure marked *derived* is arithmetic, not a measurement.
+## The goal
 
-## Losses, wedges and false reports
+- [001](001-the-job-and-the-target.md) Judge every decision by one job: acknowledge checkout writes durably while machines fail.
+- [003](003-the-key-model.md) Keys that must change together share a tag.
 
-Entries from 500 follow the first use of Cellstone by outsiders, who found fifteen faults.
+## A write in one cell
 
-| Entry | The question | The answer |
-| --- | --- | --- |
-| [500](500-a-sweep-that-deleted-live-keys.md) | Why did acknowledged keys vanish? | A stale expiry entry showed through two write buffers. That is fixed, and the sweep now reads a row before it deletes it. |
-| [501](501-background-work-takes-time.md) | Why did the simulation miss that? | Its background work took no time. Now requests interleave with every step of it. |
-| [502](502-the-store-against-a-map.md) | How is the store checked on its own? | A randomized test holds background work at every step, and compares with a plain map. |
-| [503](503-a-lost-copy-that-hid-its-lag.md) | Could a standby's lag be understated? | Yes, if its copy was lost while a segment was being stored. Fixed. |
-| [504](504-a-trim-in-the-middle-of-an-apply.md) | Why did a node panic in an election? | Its log was trimmed in the middle of an apply. Fixed. |
-| [505](505-two-failures-in-18000-seeds.md) | What did 18,000 new seeds find? | Clock drift could understate a stopped stream's lag, and one slow disk kept a small cell from taking a span. Both are fixed. |
-| [510](510-one-bound-on-an-entry.md) | What bounds the size of an entry? | The evaluator counts all that a request stores, and refuses over 4 MiB + 64 KiB. |
-| [511](511-limits-for-the-whole-node.md) | What bounds a node's queues? | Limits for the whole node, beside those for each range. |
-| [512](512-large-requests-in-the-simulation.md) | How are size limits simulated? | One seed in twelve sends the largest requests, and one in three runs backups. |
-| [520](520-a-directory-of-nine.md) | What shape of directory outlives a region and one more machine? | Nine voters, three in each region. |
-| [521](521-the-record-of-a-failover.md) | Where is a failover's possible loss kept? | In the fleet's map, in the write that makes the new epochs. |
-| [530](530-leases-without-the-metadata-range.md) | How are span leases renewed without the metadata range? | A node asks the grantors itself when its span manager does not answer. |
-| [531](531-what-waits-for-the-metadata-range.md) | What still waits for the metadata range? | Jobs, repair, and granting leases to other cells. |
-| [540](540-a-time-that-a-majority-agrees-on.md) | How is one wrong clock kept from doing harm? | Nodes use a time that only a majority of clocks can move. |
-| [541](541-certificates-before-the-time-is-known.md) | How are certificates checked before that time is known? | Leniently, until it is agreed. |
-| [550](550-what-a-tasks-token-may-do.md) | What may a task's token do? | No more than its submitter and its job's file allow, and only while its lease lasts. |
-| [551](551-a-full-disk.md) | What does a node do on a full disk? | It stays up on preallocated files, answers reads, and refuses writes. |
-| [552](552-evicting-tasks.md) | How are tasks kept from the store's disk and memory? | They are polled and evicted. |
-| [560](560-a-doubt-excuses-nothing.md) | What may a failover excuse in a recorded history? | Nothing that is only in doubt. |
-| [561](561-the-exact-cut-off.md) | Was the exact check of a cut-off right? | No. Two exact cases replace it. |
-| [562](562-the-extra-load.md) | What else do drills record? | Keys with a ttl, requests at every size limit, backups, and the JSON and Redis listeners. |
-| [563](563-a-large-entry-on-a-narrow-link.md) | Why did a stream stop on a narrow link? | A pull timed out while its answer was still arriving. Fixed. |
-| [565](565-spans-and-streams-in-one-answer.md) | Why did `cell-drain` report a torn prefix? | The recorder joined two answers, and a standby was replaced between them. It now uses one. |
-| [570](570-a-loan-granted-after-the-final-checks.md) | Why did job seed 77400150 fail? | The final checks did not wait for requests under way. |
-| [571](571-a-crash-in-the-race-detector.md) | Why did the race detector crash? | A bug in Go's runtime, which one processor avoids. |
-| [572](572-restoring-weakened-tests.md) | Which tests had been weakened? | Each is listed, with how it was restored. |
-| [573](573-a-success-that-nobody-saw.md) | Why was a task reported to have succeeded unseen? | The cause was not found. A new check tells a lost report from a false success. |
-| [580](580-one-cut-link.md) | How do streams get around one cut link? | Another node of the caller's cell relays the connection. |
-| [581](581-refusing-what-is-not-understood.md) | What happens to a request that is half understood? | It is refused. |
-| [582](582-a-joint-range-with-empty-voters.md) | Can a range recover when most of its new voters are empty? | Now it can: a candidate sends them snapshots. |
-| [583](583-four-drills-that-failed-in-the-soak-test.md) | Why did four drills fail in the soak test? | Two faults in the system, one in a scenario, and an overloaded machine. |
-| [584](584-a-slewed-clock.md) | Does a slewed clock do harm? | It did. A range's time now runs slow until it has lost its lead. |
-| [597](597-memory-for-arriving-frames.md) | How are arriving frames bounded, if a sender may stall? | Large frames reserve memory, and a slow sender is disconnected only while another waits. |
-| [598](598-spilling-a-streams-entries.md) | What if the entries of one instant do not fit in a receiver's memory? | It spills them to rows, and reads them back one at a time. |
-| [599](599-what-the-last-soak-found.md) | Why did four simulated fleets never settle? | A backfill's page reserved all the memory, and a failover joined one that had been called off. |
+- [002](002-quorums-not-chains.md) Replicate by quorums, and not by chains.
+- [004](004-the-log-and-the-store.md), [300](300-the-store-again.md) A node has one log and one store, which is fed from buffers.
+- [005](005-evaluate-on-the-leader.md), [302](302-where-to-evaluate.md) The leader evaluates, and the log carries the effects.
+- [006](006-retry-records.md), [3400](3400-retry-records-in-files.md), [6500](6500-own-ids-in-sorted-runs.md) Answers are kept for retries, in files of their own.
+- [5010](5010-own-request-ids.md), [6020](6020-only-watched-time-frees-an-id.md) A caller's own id lasts 12 hours, of time that the nodes have watched.
+- [510](510-one-bound-on-an-entry.md), [511](511-limits-for-the-whole-node.md) Every entry and every queue has a bound.
+- [3300](3300-paced-rounds.md), [6511](6511-pacing-by-need.md) A busy node paces its rounds of replication.
+- [3350](3350-one-range-and-one-leader-for-each-copyset.md), [3351](3351-copying-a-large-range-in-pieces.md) There are few, large ranges, which are copied in pieces.
+- [610](610-a-client-for-blocking-callers.md) The Go client has a queue for each range.
+- [270](270-admission.md), [271](271-keeping-the-neighbors.md) Load is refused by delay, and a cell's own traffic comes first.
+- [420](420-the-order-of-a-redis-pipeline.md) A Redis pipeline keeps its order.
 
-Independent reviews of that work:
+## Failures in one cell
 
-| Entry | What it examined |
-| --- | --- |
-| [590](590-a-review-of-leases-and-failovers.md) | Leases, the failover's record, the directory, and the relay. |
-| [591](591-a-review-of-tasks-disks-and-restored-tests.md) | Tasks' tokens, full disks, and the restored tests. |
-| [592](592-a-review-of-the-cell-time.md) | The cell time. |
-| [593](593-a-review-of-expiry-sizes-and-the-extra-load.md) | Expiry, size limits, queues, and the recorded load. |
-| [594](594-the-fifteen-faults-from-outside.md) | The faults from outside use, tried again from outside. |
-| [595](595-the-promises-on-separate-machines.md) | The promises, under real power losses, full disks and wrong clocks on separate machines. |
-| [596](596-a-review-of-the-late-fixes.md) | The late fixes: refilling a joint range, large entries, slowed time, and the tests that changed with them. |
-| [650](650-a-review-of-the-client-and-of-changed-tests.md) | The new Go client, and the tests that changed with it and since. |
+- [007](007-beats-and-elections.md), [630](630-one-election-and-named-successors.md), [631](631-a-timeout-that-adapts.md) Nodes exchange heartbeats, leaders name successors, and the timeout adapts.
+- [040](040-the-steward-and-the-map.md), [042](042-copysets-and-balance.md) One controller places replicas, in copysets.
+- [041](041-slow-is-not-dead.md), [620](620-sick-nodes.md) Slow is not dead, and a sick node only stops leading.
+- [008](008-a-restart-is-not-trusted.md) A restarted replica does not vote until its disk is shown to be current.
+- [5361](5361-a-planned-restart-beside-a-dead-node.md), [5362](5362-a-power-cut-that-one-voter-does-not-survive.md), [6341](6341-a-standing-word.md) A planned stop, a vouch or a standing word ends that wait.
+- [3020](3020-only-an-operator-chooses-a-learners-copy.md), [3021](3021-a-checkpoint-before-a-trust-erases-a-replica.md) Only an operator chooses between copies, and the loser is saved.
+- [551](551-a-full-disk.md) A node stays up on a full disk.
+- [540](540-a-time-that-a-majority-agrees-on.md), [6021](6021-doubt-time-that-nobody-watched.md), [6210](6210-no-key-expires-by-an-unchecked-time.md) Dates go by a time that a majority agrees on, and large steps are doubted.
 
-## Callers
+## Between cells
 
-| Entry | The question | The answer |
-| --- | --- | --- |
-| [600](600-the-blocking-load-generator.md) | Does the blocking load generator measure itself? | It is measured against a stub that gives right answers, and its calls share no parent context. |
-| [601](601-what-the-stall-drills-measure.md) | What do the stall and overload drills measure? | Returns and needless elections too. A miss fails a drill with `--enforce-targets`. |
-| [610](610-a-client-for-blocking-callers.md) | Why did the Go client collapse under blocking callers? | It had one lock. With a queue for each range, it holds 200,000 writes/s against mock nodes. |
-| [611](611-a-client-that-is-offered-too-much.md) | What does the client do when it is offered too much? | It limits pending calls on refusals, late answers or a long run queue. Some targets are missed. |
-| [692](692-why-an-overloaded-client-collapsed.md) | Why did an overloaded client collapse with idle cores? | A timer started goroutines without bound, and its limits grew with the processors. Callers that fill their own cores cannot be helped. |
+- [100](100-streams.md) A standby pulls, and always holds a prefix.
+- [101](101-leases-and-roles.md), [530](530-leases-without-the-metadata-range.md) The directory or the standby can renew a home's lease.
+- [110](110-the-directory.md), [520](520-a-directory-of-nine.md) The directory follows rules, and has nine nodes.
+- [102](102-agents-as-coroutines.md) Long protocols are coroutines, so that they can be simulated.
+- [111](111-stating-the-loss.md), [521](521-the-record-of-a-failover.md) A failover states its loss first, and records it.
+- [3632](3632-a-standing-order-to-fail-over.md), [6770](6770-the-standing-order-at-the-peak.md) An operator can order a failover in advance.
+- [6300](6300-the-keepers-log.md), [6310](6310-keepers-in-the-directory.md), [6720](6720-keepers-by-default.md) A keeper's log lets waiting writes outlast a standby.
+- [3450](3450-a-backfill-by-the-standbys-own-leaders.md), [3451](3451-nodes-of-the-home-watch-quiet-ranges.md), [3452](3452-workers-carry-a-large-span.md) Many nodes carry a backfill or a large stream.
+- [3501](3501-the-map-as-changes.md), [3502](3502-tables-that-share-ranges.md) The fleet's map travels as changes, and small tables share ranges.
+- [580](580-one-cut-link.md), [6331](6331-round-a-cut-between-cells.md) Traffic goes round a cut link.
 
-## Stalls
+## Restores and salvage
 
-| Entry | The question | The answer |
-| --- | --- | --- |
-| [620](620-sick-nodes.md) | How is a node that is slow but alive found? | It compares its own delays with its peers'. One that is short of CPU leads nothing after 0.6 to 0.8 s. |
-| [621](621-a-lossy-link.md) | How is a lossy link found, without blaming nodes of a lossy network? | A stall counts twice, and peers remember theirs for 8 s. A leader that cannot transfer steps down. |
-| [680](680-why-a-starved-node-still-cost-refusals.md) | Why did a node that is short of CPU still cost refusals? | Its verdict came after its queue had filled, and one peer could get all its ranges. It now leads nothing after about 0.5 s. |
-| [681](681-a-majority-with-a-lossy-link.md) | Why does a majority with a lossy link stall for a second or two? | TCP's retransmission timer silences the link for that long. It stays a known miss. |
-| [682](682-a-disk-that-only-looked-hung.md) | Why did a restarted or paused node call its disk sick? | Its own lateness was counted as a wait for the disk. It no longer is. |
-| [630](630-one-election-and-named-successors.md) | Why did votes split, and one survivor win every range? | A fixed order of campaigns. Now ties are broken in the pre-vote, and leaders name successors. |
-| [631](631-a-timeout-that-adapts.md) | How short can the heartbeat timeout be? | 60 ms for a busy leader, raised by each link's peak delay. It has the measured stalls. |
-| [632](632-an-exit-helper.md) | Is a second process worth it, to notice a kill sooner? | Yes. It takes the median stall from about 120 ms to about 30. |
-| [640](640-an-event-loop-that-does-not-wait.md) | Why did the event loop wait when nothing had failed? | For the store's lock and for large allocations. Both are now divided into small parts. |
-| [641](641-a-new-leader-and-a-returning-node.md) | What slows a new leader, and a node that returns? | Missing Bloom filters and unpaced catching up. Followers now keep filters, and old entries have a small window. |
-| [651](651-a-review-of-sick-nodes-and-catching-up.md) | What did an independent review of the nodes' changes find? | Saturated disks made their nodes sick in turn, and pacing slowed a follower that its range was waiting for. Both are fixed. |
-| [652](652-a-newcomer-after-the-stall-work.md) | What does a newcomer meet, with a server of their own and failing nodes? | No wrong answer, nine misleading texts, and stalls of 1 to 2 s when a lossy node is the last spare. |
-| [655](655-a-review-of-the-store-the-disk-timing-and-admission.md) | What did an independent review of entries 670 to 692 find? | No wrong answer. A very late event loop can hide a hung disk, and overload is not counted if every deadline is short. Both are left. |
-| [660](660-stalls-and-the-hot-item-on-separate-machines.md) | What are the stalls, and the hot item's rate, on separate machines? | Failures meet their targets. A node's return and the hot item do not. |
-| [670](670-a-store-that-falls-behind.md) | Why did the store report falling behind? | Mostly because a restarted node was replaying. After 100 flushes, compactions also copied every large value; now after 1,000. |
-| [671](671-what-held-up-a-connection.md) | What delayed writes around a kill, apart from the election? | A third memtable, and prefetches that closed iterators. Both are avoided. p99 is still slow to be normal. |
-| [672](672-a-restarted-node-that-led-too-soon.md) | Why did a long drill of kills give millions of errors? | A restarted node led before it had rebuilt its Bloom filters. It now waits. Errors return once the store is larger still. |
-| [690](690-the-batch-window-and-the-hot-item.md) | Should the batch window be fixed, and what limits a hot item? | It stays adaptive. The leader's event loop limits one item to about 100,000 decrements/s on separate machines. |
-| [691](691-room-in-a-bloom-filter.md) | Why did a hot item's leader search Pebble for new request IDs? | Its Bloom filter filled at once. A new filter now has room for growth. |
+- [3000](3000-what-has-lost-its-memory-waits.md), [3070](3070-a-home-that-is-behind-stays-closed.md) What may have lost its memory waits, and a home that is behind stays closed.
+- [3090](3090-whom-a-cold-directory-waits-for.md), [3091](3091-two-cells-store-a-fence-and-a-new-cell.md) A restarted directory waits for every cell, and two cells store each decision.
+- [5300](5300-a-restored-home-with-no-follower-to-ask.md) The directory keeps marks of each range's last write.
+- [6030](6030-a-standby-that-may-have-gone-back.md) A standby that may have gone back makes the loss unknown.
+- [6031](6031-a-copy-is-freed-only-on-proof.md) A copy is freed only on proof.
+- [6010](6010-a-log-of-deletes.md) A log of deletes keeps a salvage complete.
+- [440](440-a-cut-for-backups.md), [4210](4210-backups-to-a-bucket.md) A backup is one cut, which the nodes upload.
 
-## Bugs and their fixes
+## Carts and the feed
 
-Independent reviews found about 120 bugs at `9fe74d7`. A bug's id names its review and its number there. Ids that begin with `review` were found later,
-by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, and are among the [known issues](../docs/known-issues.md).
+- [3150](3150-a-whole-cart-in-one-cell.md) Stock is held in escrow, so a cart is one local transaction.
+- [3631](3631-reopening-a-shard-by-itself.md), [4341](4341-a-restarted-shard-never-opens-by-itself.md) A shard reopens by replaying its dropped carts, and never by a guess.
+- [6320](6320-durable-inventories.md) A durable inventory waits for a second cell.
+- [6330](6330-a-table-for-each-cell.md) A table can have a part in each cell.
+- [4040](4040-a-change-feed-in-hidden-rows.md) A change feed is hidden rows in the same log.
 
-| Entry | Bug | Status | What happened | Its test | Does a random generator find it? |
-| --- | --- | --- | --- | --- | --- |
-| [700](700-replaced-process-votes.md) | replication-1 | fixed | A machine that had been cut off and replaced returned as a full voter, so a range had two leaders, stale reads and lost writes. | `TestAReplacedProcessIsNotHeardWhenItDialsAgain` in `internal/replication/transport` | no |
-| [701](701-replaced-machine-reboots.md) | identity-1, identity-12 | fixed | A replaced machine that was switched on again took its name back, or shared one Boot with its replacement and ran beside it. | `TestAReplacedMachineThatIsSwitchedOnDoesNotDriveOutItsReplacement` in `internal/control/membership` | no |
-| [702](702-flags-that-contradict-the-cell.md) | replication-2, identity-6 | fixed | A node that restarted, joined or founded with another `--directory` setting than its cell served a second `default` table, whose writes vanished. | `TestANodeWhoseFlagsContradictItsCellIsRefused` in `internal/control/membership` | no |
-| [703](703-init-founds-a-second-cell.md) | identity-5 | fixed | Wiped members founded a second cell of the same name because the rest of their cell was silent for half a second. | `TestInitFoundsNoCellWhileAJoinAddressIsSilent` in `internal/control/membership` | no |
-| [704](704-replacement-of-a-hung-node.md) | replication-3 | fixed | Peers kept their connections to a hung process, so its replacement was never sent anything. | `TestFramesGoToTheAddressOfALaterProcess` in `internal/replication/transport` | no |
-| [705](705-own-cell-by-name.md) | identity-8 | fixed | A node found a namesake cell at the address of a dead peer, and submitted its jobs there. | `TestANodeNamesItsOwnCellAndFleetWhenItCallsThem` in `internal/server/node` | no |
-| [706](706-fleet-id.md) | identity-7 | fixed | One node with another fleet's `--directory` merged the two fleets' maps, or carried out a failover in the wrong fleet. | `TestFleetsThatShareAnAuthorityStayApart` in `internal/server/node` | no |
-| [707](707-node-with-another-region.md) | identity-9 | fixed | A cell registered with the region of whichever node led it, so a table was placed outside its regions. | `TestANodeWhoseFlagsContradictItsCellIsRefused` in `internal/control/membership` | no |
-| [708](708-status-takes-a-namesake.md) | identity-10 | fixed | After a cell was founded again at its old addresses, status called it serving while none of its keys could be read. | `TestANewCellIsNotTakenForTheOneWhoseNameItHas` in `internal/server/adminserver` | no |
-| [709](709-trust-reaches-another-node.md) | identity-11 | fixed | `node trust b` made node c trust its disk, because c had taken over b's address. | `TestOnlyTheNodeThatIsMeantTrustsItsDisk` in `internal/control/membership` | no |
-| [720](720-an-old-disk-revives-a-range.md) | records-K1, rejoin-5 | fixed | After a range had moved, an old disk, a laggard and a wiped former member elected a leader behind a cut, gave stale reads and lost writes. | `TestStoryAnOldDiskDoesNotReviveARangeWithItsFormerMembers` in `internal/lab/sim` | no, but `TestReunionSeeds` finds it now |
-| [721](721-old-disks-of-a-voter-and-a-former-voter.md) | rejoin-1 | fixed | Two nodes got back their disks from before a move, and with a laggard served the old state, though only one of the present voters was bad. | `TestStoryTwoOldDisksOfWhichOneHasLeftDoNotReviveARange` in `internal/lab/sim` | no, but `TestOldFormerVoterSeeds` finds it now |
-| [722](722-a-restored-cell-meets-its-lost-map.md) | records-K2, rejoin-3, rejoin-4 | fixed | After every storage disk was restored from a snapshot, one surviving map made nodes erase data, write to the wrong table, or stop for good. | `TestAMapFromALostHistoryIsReplaced` in `internal/control/membership` | no |
-| [723](723-two-empty-disks-lose-a-write.md) | records-K9, rejoin-2, operations-5 | fixed | A laggard or a paused leader refilled two wiped disks with its old state, and the range served it where it should have waited. | `TestStoryADeposedLeaderDoesNotRefillTwoEmptyDisks` in `internal/lab/sim` | no, but `TestWipedMajoritySeeds` finds it now |
-| [724](724-the-dry-run-of-trust-hides-lost-disks.md) | operations-4 | fixed | `node trust --dry-run` said that nothing waited just before writes were given up, and a directory with five lost disks could not be recovered as documented. | `TestTrustShowsLostDisksBeforeItGivesThemUp` in `cmd/cellstone` | no |
-| [725](725-a-node-returns-after-trust.md) | replication-9 | fixed | A node whose writes an operator had given up came back, and leaders then stepped down about 300 times a second. | `TestAReplicaThatALeaderContradictsIsRebuiltAndAcknowledgesNothing` in `internal/replication/replica` | no |
-| [726](726-status-calls-a-split-lost-disks.md) | promises-2 | fixed | For a moment after a split, status said that the new range was gone from two disks, and advised `node trust`. | `TestASplitThatOnlyOneNodeHasReportedIsNoLostDisk` in `internal/control/controller` | no |
-| [727](727-status-counts-an-empty-disk-as-a-spare.md) | replication-5 | fixed | While a wiped node was being rebuilt, status said that the cell could lose one more node, and losing one stopped its ranges. | `TestANodeThatLacksAReplicaIsNoSpareForIt` in `internal/control/controller` | no |
-| [740](740-a-standby-is-kept-until-its-replacement-is-current.md) | fleetsim-3 | fixed | A drain replaced a current standby by a copy that was far behind, so a failover lost ten times the table's lag limit. | `TestStoryAStandbyIsNotReplacedByACopyThatIsFarBehind` in `internal/lab/sim` | no |
-| [741](741-a-trusted-directory-begins-an-era.md) | operations-2 | fixed | After `node trust`, the directory forgot a failover and renewed the old home, so two cells sold the last item. | `TestStoryATrustedDirectoryGivesNoOldHomeItsLeaseBack` in `internal/lab/sim` | no |
-| [742](742-a-failover-ends-with-its-era.md) | fleetsim-1 | fixed | A restored directory finished a failover that had been called off, stated a false loss, and could give a span two homes. | `TestStoryARestoredDirectoryChecksTheLossOfAFailoverAgain` in `internal/lab/sim` | no |
-| [743](743-the-leases-of-a-replaced-directory.md) | identity-2 | fixed | A directory that had been replaced went on renewing leases, so a cell that was failed over served again beside its new home. | `TestACellTakesNoLeaseFromADirectoryOfAnEarlierEra` in `internal/multicell/spanmanager` | no |
-| [744](744-a-suspended-machine.md) | records-K7 | fixed | A machine that was suspended woke, and acknowledged writes 11 s after its span had a new home. | `TestStoryAMachineThatWasSuspendedDoesNotServeAfterAFailover` in `internal/lab/sim` | no |
-| [745](745-spans-name-cells-by-id.md) | identity-3 | fixed | Through a new directory, an empty cell inherited the spans of a lost cell of the same name, and overwrote their last copy. | `TestACellThatWasFoundedAgainInheritsNoSpanThroughANewDirectory` in `internal/multicell/directory` | no |
-| [746](746-routes-to-a-restored-cell.md) | fleetsim-5 | fixed | No cell found a restored directory if the machine that had led it last was gone. | `TestARestoredCellIsFoundThoughItsLastLeaderIsGone` in `internal/platform/rangeclient` | no |
-| [747](747-a-standby-that-will-not-return.md) | fleetsim-4 | fixed | The last cell waited for ever for a standby in a cell that had been failed over and forgotten, and refused half of all jobs. | `TestStoryTheLastCellAcceptsJobs` in `internal/lab/sim` | no |
-| [748](748-no-standby-where-the-directory-cannot-see.md) | fleetsim-6 | fixed | Spans waited for ever for a standby in a cell that reported only through its neighbors. | `TestStoryASpanFindsAStandbyThoughACellCannotReachTheDirectory` in `internal/lab/sim` | yes, by a generator of lasting faults in an independent review |
-| [749](749-a-drain-tries-each-cell.md) | fleetsim-7 | fixed | A drain never ended if the cell that it preferred could not place a copy. | `TestStoryADrainGoesAroundACellThatCannotPlaceACopy` in `internal/lab/sim` | no |
-| [750](750-room-in-the-directorys-row.md) | cells-3, records-K6 | fixed | With a full directory row, a failover stored its fence but not its promotion, and the spans stayed fenced for ever. | `TestADirectoryThatHasAcceptedItsTablesCanStoreAFailover` in `internal/multicell/directory` | no |
-| [751](751-a-forgotten-cell-is-no-problem.md) | operations-10 | fixed | A cell that was failed over and forgotten stayed a problem in status for ever, and stopped the rolling restart. | `TestACensusAddsUpToAStatus` in `internal/server/adminserver` | no |
-| [760](760-copies-that-went-back.md) | operations-1, fleetsim-2, identity-4 | fixed | After a restore or `node trust`, a standby had a silent gap, which a drain then made the home; and a restored home differed from its standby for good. | `TestGoingBackSeeds` and the stories beside it in `internal/lab/sim` | no |
-| [761](761-a-broken-stream-kept-its-memory.md) | cells-6 | fixed | A broken stream's receiver kept the memory that it had reserved, so its replacement on the same node fetched one entry in each round trip and never finished. | `TestStoryABrokenStreamLeavesItsMemoryToItsReplacement` in `internal/lab/sim` | yes, by `TestFleetJobSeeds` with seed 301809100301 |
-| [762](762-a-receiver-short-of-memory-crawled.md) | cells-7 | fixed | With little stream memory, one range or one page of a backfill took all of it, so the stream fell ever further behind. | `TestRangesThatAreBehindShareThePool` and `TestAWaitingPageLeavesRoomForTheEntriesBeforeIt` in `internal/multicell/stream` | yes, by `TestFleetSeeds` with seed 913149855193 |
-| [763](763-a-saved-map-hid-a-new-span.md) | cells-9 | fixed | A failover kept a client's second write and dropped its first, though both were in one stream. | `TestStoryAStreamWaitsForASpanThatOnlyTheSavedMapKnowsOf` in `internal/lab/sim` | no |
-| [780](780-salvage-listed-the-sweeps-deletes.md) | records-K10 | fixed | `cell salvage` listed a key as deleted because it had expired in the old home, even though the key was live in the new home. | `TestSalvageListsAClientsDeletesAndNotTheSweeps` in `internal/storage/eval` | yes, by the random load of an independent review's checker |
-| [781](781-salvage-forgot-what-it-could-not-write.md) | cells-4 | fixed | `cell salvage --forget` deleted the only copy of the dropped writes, and exited 0, although its output went to a full disk. | `TestSalvageForgetsOnlyWhatItHasWrittenOut` in `cmd/cellstone` | no |
-| [782](782-exit-codes-when-output-fails.md) | clients-8 | fixed | With its output on a full disk, an `add` that had taken effect exited 1, and `get` and `scan` exited 0 having written nothing. | `TestOutputThatCannotBeWrittenHasItsOwnExitCode` in `cmd/cellstone/internal/cli` | no |
-| [783](783-salvage-forgot-what-it-never-listed.md) | cells-10 | fixed | `cell salvage --forget` also deleted what a second failover had dropped after the listing, if the two spans were halves of one. | `TestForgettingASalvageKeepsWhatALaterFailoverDropped` in `internal/multicell/directory` | no |
-| [784](784-salvage-before-the-cutoff-is-known.md) | cells-5 | fixed | While the new home had yet to report its cut-off, salvage listed every write of the epoch as dropped, and exited 0. | `TestStorySalvageWaitsForTheNewHomesCutoff` in `internal/lab/sim` | no |
-| [785](785-reconciling-canceled-a-confirmed-order.md) | operations-3 | fixed | The runbook's procedure for salvaged orders canceled, in silence, an order that its shopper had placed again since the failover. | `TestTheRunbookReconcilesSalvagedOrders` in `cmd/cellstone` | no |
-| [786](786-a-backup-left-out-a-new-table.md) | records-K8 | fixed | A backup exited 0 without a table that had been written 23 s before its cut, although it held a later write to another table. | `TestABackupHasEveryTableFromBeforeItsCut` in `internal/multicell/backup` | no |
-| [787](787-a-restore-across-a-failover.md) | storage-3 | fixed | A failover dropped rows that a running restore had stored, and the restore exited 0 and could not be run again. | `TestARestoreThatSucceedsAcrossAFailoverHasStoredEveryKey` in `internal/multicell/backup` | no |
-| [788](788-events-that-were-done-too-soon.md) | operations-7 | fixed | `cellstone events` showed `backup create` as `done` for a backup that had failed and left no file. | `TestTheEventLogSaysDoneOnlyOfWhatIsDone` in `cmd/cellstone` | no |
-| [789](789-a-dry-run-passed-a-refused-restore.md) | operations-8 | fixed | `backup restore --dry-run` said that a table of five replicas could be restored into a cell of three nodes. | `TestADryRunRefusesARestoreThatLacksNodes` in `cmd/cellstone` | no |
-| [800](800-a-user-id-and-a-pid-namespace-for-each-run.md) | jobs-1 | fixed | A token with only the role `jobs` read the token of a task on the same machine, and overwrote a table with it. | `TestATaskCannotReachAnotherUnlessItsNodeSaysSo` in `internal/jobs/runner` | no |
-| [801](801-a-node-believes-no-file-of-a-job.md) | jobs-2 | fixed | A token with only the role `jobs` made a root node kill a process of root's, and delete a folder of root's. | `TestAStatusThatAJobFetchedKillsNobody` in `internal/jobs/runner` | no |
-| [802](802-a-copied-disk-reports-no-exit.md) | jobs-6, records-K5 | fixed | A node that started from a copied or moved disk reported its running tasks as lost, and each ran twice at once for about 10 s. | `TestACopiedDiskReportsOnlyTheExitsThatItHasOnRecord` in `internal/jobs/runner` | no |
-| [803](803-a-task-is-killed-in-one-step.md) | jobs-7 | fixed | A task that forked, called `setsid` and exited in a loop outlived its lease, and ran beside its successor for 21 s. | `TestATaskThatForksAndExitsInALoopEndsWithItsRun` in `internal/jobs/runner` | no |
-| [804](804-no-job-fetches-a-hidden-file.md) | jobs-10 | fixed | A job named the node's `--config` file as a source, and so read its join token. | `TestNoJobGetsAFileThatIsHiddenFromTasks` in `internal/jobs/runner` | no |
-| [805](805-a-reason-quotes-no-restricted-job.md) | jobs-13 | fixed | `job status` left out a restricted job's files and command, but a task's reason showed the URL's path or the program. | `TestNoReasonShowsWhatARestrictedCallerMayNotSee` in `internal/jobs/runner` | no |
-| [806](806-deleting-folders-of-any-depth.md) | jobs-3 | fixed | A task's deeply nested folders could not be deleted, so the disk stayed full for good, or the node ran out of memory in trying. | `TestFoldersOfAnyDepthAreDeletedAtLittleCost` in `internal/jobs/runner` | no |
-| [807](807-a-task-is-charged-for-what-it-fetches.md) | jobs-9 | fixed | A file that the disk could not hold failed a neighbor's job, while its own job was retried without end. | `TestATaskIsChargedForTheFilesThatItIsFetching` in `internal/jobs/runner` | no |
-| [808](808-a-node-whose-disk-hangs-gives-up-its-leases.md) | jobs-5 | fixed | On a node whose disk hung, a dead task stayed "running" and "healthy", and was never run again. | `TestStories` in `internal/jobs/scheduler` | no |
-| [820](820-dated-expiries-after-clocks-were-ahead.md) | suspects-2 | fixed | After all of a cell's clocks had been a day ahead for five seconds, a key that was given a date an hour away was deleted at once. | `TestExpiriesAreInTheCellTimeAfterClocksWereAhead` in `internal/storage/eval` | no |
-| [821](821-an-expired-certificate-at-a-nodes-start.md) | suspects-1 | fixed | A node that had just started accepted an expired certificate, whose holder made a permanent admin's token with one request. | `TestANodeWithoutTheCellTimeRefusesAnExpiredCertificate` in `internal/server/node` | no |
-| [822](822-a-refused-multi-or-exec.md) | clients-1 | fixed | Under overload a Redis MULTI was refused and its commands then ran unguarded, or an EXEC was refused and later commands were queued for ever. | `TestTheCommandsOfARefusedMULTIDoNotRun` in `internal/server/redis` | no |
-| [823](823-one-deadline-for-a-redis-command.md) | promises-1 | fixed | With no fault, a Redis command waited for 8 s behind others, so its client sent it three times, and one INCR counted three times. | `TestACommandsWaitForOtherConnectionsCountsTowardItsTimeout` in `internal/server/redis` | no |
-| [824](824-an-empty-guard.md) | clients-6 | fixed | `cellstone txn` took an empty `min:` for no guard, so stock went to -4, and it changed characters in the strings of a JSON file. | `TestAGuardThatIsEmptyOrFalseIsAnError` in `cmd/cellstone/internal/cli` | no |
-| [825](825-redis-reads-beside-refused-writes.md) | clients-7, suspects-15 | fixed | On full disks, or beyond a lag limit, three quarters of Redis reads were refused because another client's write was. | `TestReadsAndDeletesGoOnBesideWritesThatFullDisksRefuse` in `internal/server/redis` | no |
-| [826](826-replies-lost-at-a-planned-stop.md) | clients-5 | fixed | A node that was stopped on purpose dropped the replies to Redis commands that had taken effect. | `TestClosingDeliversTheRepliesOfAClientThatIsStillSending` in `internal/server/redis` | no |
-| [827](827-a-tasks-token-from-an-expired-certificate.md) | suspects-16 | fixed | An expired certificate could sign a task's token with any rights, and one token had many spellings. | `TestAnExpiredCertificateSignsNoTokenForALaterLease` in `internal/auth/credentials` | no |
-| [828](828-ten-thousand-tokens.md) | aging-6 | fixed | After a fleet had had 10,000 tokens, no machine could join, though none of them was valid. | `TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining` in `internal/auth/credentials` | no |
-| [840](840-marking-known-bugs.md) | none; this is how every open bug is tested | fixed | Open bugs had no tests in the project, because Go has no way to say that a test is expected to fail. | `TestAMarkJudgesItsTest` and `TestTheReadmeListsExactlyTheMarkedBugs` in `internal/lab/knownbug` | no |
-| [851](851-a-new-home-that-was-named-as-closed.md) | stories-1 | fixed | A failover's answer named a healthy new home among those that had yet to serve. | `TestStoryAFailoverDoesNotNameANewHomeThatServes` in `internal/lab/sim` | no |
-| [852](852-packet-loss-that-begins-everywhere.md) | stories-3 | fixed | When all of a cell's links began to lose packets together, one node was often called sick, and gave up its leaderships. | `TestLossThatBeginsEverywhereNeverMakesANodeSick` in `internal/replication/sickness` | no |
-| [860](860-a-check-of-the-promises-after-the-first-fixes.md) | review-860 | fixed | An independent review found no lost write in 39 fault scenes, but one client's remote reads go backward after a standby's whole cell is restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client`; [entry 927](927-remote-reads-went-backward-after-a-restore.md) has the fix | no |
-| [865](865-a-backup-while-clocks-are-behind.md) | review-865 | fixed | With most of a cell's clocks a day behind, a backup dated every expiry a day early, so a restore would have left out live keys. | `TestABackupHasTrueExpiriesWhileItsCellsClocksAreBehind` in `internal/storage/eval` | no |
-| [866](866-a-former-home-with-a-lead.md) | review-866 | fixed | A range that was two minutes ahead became the standby and then the home again, and its keys expired two minutes late. | `TestStoryExpiriesSurviveADrainOfACellWhoseClocksWereAhead` in `internal/lab/sim` | no |
-| [867](867-a-failover-of-over-1024-spans.md) | review-867 | fixed | A stream kept the cut-offs of only 1,024 spans, so a salvage would have listed all that the others had written in their epoch. | `TestAFailoverOfManySpansKeepsEveryEndUntilItIsCollected` in `internal/multicell/stream` | no |
-| [868](868-a-salvage-after-a-cell-went-back.md) | review-868 | fixed | After a failover to a standby with a gap, salvage listed every write of the epoch, with `uncertain` false. | `TestStoryASalvageAfterAFailoverToAGapIsUncertain` in `internal/lab/sim` | no |
-| [869](869-a-restore-into-a-cell-that-goes-back.md) | review-869 | fixed | If a home lost restored rows through `node trust` or a rollback of its disks, the restore did not notice. | `TestARestoreLoadsAgainWhatAHomeThatWentBackHasLost` in `internal/multicell/backup` | no |
-| [870](870-a-redis-command-that-waits-in-the-kernel.md) | review-870 | fixed | An INCR at the end of a pipeline of 128 KiB was applied 3.9 s after it was sent, though the timeout was 1 s. | `TestACommandsWaitInTheKernelCountsTowardItsTimeout` in `internal/server/redis` | no |
-| [871](871-a-tasks-token-after-clocks-were-ahead.md) | review-871 | fixed | A token for a lease whose epoch was a year ahead was refused once the certificate that signed it had expired. | `TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead` in `internal/auth/credentials` | no |
-| [875](875-a-peer-forgot-a-replacement.md) | review-875 | fixed | Two nodes answered a replacement without having saved it, restarted, and then counted the replaced process as a voter again. | `TestAProcessCannotRejoinThroughAPeerThatHasNotSavedIt` in `internal/replication/transport` | no |
-| [876](876-a-replaced-machine-called-itself.md) | review-876 | fixed | A replaced machine whose host name had passed to its replacement drove the replacement out when it was switched on. | `TestAReplacedMachineThatResolvesItsNameToItselfStaysOut` in `internal/control/membership` | no |
-| [877](877-init-before-the-cell-calls.md) | review-877 | fixed | Wiped nodes founded a second cell, although the rest of their cell was up and could reach them. | `TestInitFoundsNoCellOnAWipedNodeThatItsCellIsLookingFor` in `internal/control/membership` | no |
-| [883](883-a-span-manager-that-went-back.md) | review-883 | fixed | After a cell's metadata range alone went back, its nodes and receivers ignored every new map, and moves never ended. | `TestStoryASpanManagerThatHasGoneBackIsStillObeyed` in `internal/lab/sim` | no |
-| [884](884-a-gap-found-during-a-failover.md) | review-884 | fixed | A failover that began before a standby's gap was noticed stated a small loss, and promoted the copy with the gap. | `TestStoryAFailoverIsCalledOffForAGapThatIsFoundMeanwhile` in `internal/lab/sim` | no |
-| [885](885-jobs-that-a-restored-home-lost.md) | review-885 | fixed | After a home was restored from old disks, the standby that had its accepted jobs was deleted, with only a line in the log. | `TestStoryAJobOutlivesARestoreOfItsHome` in `internal/lab/sim` | no |
-| [886](886-a-failover-to-a-restored-standby-of-jobs.md) | review-886 | fixed | A failover promoted a standby that had been restored from old disks, and did not say that accepted jobs were missing. | `TestStoryAFailoverToARestoredStandbySaysThatJobsMayBeLost` in `internal/lab/sim` | no |
-| [887](887-a-standby-replaced-without-a-comparison.md) | review-887 | fixed | A standby with the only copy of confirmed writes was deleted, because it was replaced before it could compare itself with its restored home. | `TestStoryAStandbyThatCannotBeComparedKeepsWhatItsHomeHasLost` in `internal/lab/sim` | no |
-| [888](888-deletes-that-a-restored-home-lost.md) | review-888 | fixed | A key whose delete had reached the standby came back when its home was restored, and no salvage listed it. | `TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost` in `internal/lab/sim` | no |
-| [889](889-a-standby-that-went-back-to-before-a-split.md) | review-889 | fixed | A trusted range of a standby was wider than the receiver knew it to be, and refused every delivery. | `TestStoryAStandbyThatGoesBackToBeforeASplitIsBackfilled` in `internal/lab/sim` | no |
-| [890](890-a-new-home-that-went-back-to-the-middle-of-its-move.md) | review-890 | fixed | A new home was restored from disks that were copied during its move, and the last writes before the move were then in no copy and no salvage. | `TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 88603 |
-| [891](891-a-run-gets-no-user-id-that-is-in-use.md) | review-891 | fixed | A run could get the user ID of an account, or of a process that held no visible ticket, and its guard would then kill that user's processes. | `TestARunGetsNoUserIDThatAProcessOrAnAccountHas` in `internal/jobs/runner` | no |
-| [892](892-a-checksum-alone-gets-no-cached-file.md) | review-892 | fixed | A job that knew only a file's checksum got the file that another job had fetched from a secret URL. | `TestAChecksumAloneGetsNoJobTheFileOfAnother` in `internal/jobs/runner/fetch` | no |
-| [893](893-open-files-of-a-task-in-a-container.md) | review-893 | fixed | On a root node in a container, a task that filled the disk with an open, deleted file was never evicted. | `TestRootInAContainerKeepsTasksApartAndMeasuresTheirFiles` in `internal/jobs/runner` | no |
-| [900](900-a-successor-waits-for-the-ranges.md) | review-900 | fixed | A new directory failed over, with no `cell vouch`, a cell that the old directory could still renew, so a span could have two homes. | `TestANewDirectoryFailsOverNoCellWhoseRangesItHasNotReached` in `internal/multicell/directory` | no |
-| [901](901-the-time-comes-before-a-commit.md) | review-901 | fixed | A leader that had been frozen with both its clocks acknowledged a write after its span had a new home, because a Raft message reached it before any heartbeat. | `TestStoryAFrozenLeaderLearnsTheTimeBeforeItAnswers` in `internal/lab/sim` | no |
-| [902](902-a-lag-counts-a-freeze.md) | review-902 | fixed | A standby whose machine had been frozen with its monotonic clock for 20 s stated a lag of 5 s, when the link had been dead for 25 s. | `TestStoryALagCountsAFreezeOfTheStandbysMachine` in `internal/lab/sim` | no |
-| [903](903-a-freeze-is-forgotten-at-a-restart.md) | review-903 | fixed | A node that restarted after its machine had been frozen with its monotonic clock stated a lag of 5 s, when the link had been dead for 25 s. | `TestStoryALagCountsAFreezeFromBeforeARestart` in `internal/lab/sim` | no |
-| [904](904-a-dropped-failover-is-answered.md) | review-904 | fixed | If an era began just after the fence, the call for a failover got no answer, and the spans stayed fenced until it timed out. | `TestAFailoverThatANewEraDropsIsAnsweredAtOnce` in `internal/multicell/directory` | no |
-| [910](910-a-node-that-returned-after-trust-erased-later-writes.md) | review-910 | fixed | A node that an operator had given up came back with a later generation of each range, and the replicas that held every write since erased themselves. | `TestANodeThatReturnsAfterTrustErasesNoLaterWrite` in `cmd/cellstone` | no |
-| [911](911-a-new-term-erased-the-mark-of-a-refilled-replica.md) | review-911 | fixed | A snapshot on a new disk lost its mark in the log when a peer raised its term, so after a restart it no longer counted as a blank. | `TestARefilledReplicaKeepsItsMarkThroughANewTerm` in `internal/replication/replica` | no |
-| [912](912-a-story-of-leases-passed-for-another-reason.md) | review-912 | fixed | A story that demands a refusal for lack of a lease passed only because its range had no leader. | `TestStoryAReplacedStandbyCannotRenewANodeWithAnOldMap` in `internal/lab/sim` | no |
-| [913](913-a-restore-does-not-undo-a-revoked-certificate.md) | review-913 | fixed | A node that only the lost history had removed exited with the advice to empty its folder, although the restored cell needed its replicas. | `TestARemovedNodeSaysHowToReturnWithItsData` in `internal/auth/credentials` | no |
-| [920](920-a-repeated-restore-into-a-cell-that-goes-back.md) | review-920 | fixed | A restore that was run again exited 0 without a key that it had loaded, after the home went back. | `TestARepeatedRestoreLoadsAgainWhatItsHomeHasLost` in `internal/multicell/backup` | no |
-| [925](925-remote-reads-went-backward-for-one-client.md) | clients-3 | fixed | When a standby was replaced by a slower one, one Go client read at watermark 2000 and then at 1000, in one epoch. | `TestRemoteReadsOfTwoRangesDoNotGoBackwardWhenTheStandbyIsReplaced` and `TestRemoteReadsOfOneKeyDoNotGoBackwardAfterAMoveThatTheClientMissed` in `client` | no |
-| [926](926-remote-reads-went-backward-through-a-gateway.md) | clients-4 | fixed | While a standby was replaced by a slower one, one token read a count of 187 through a node, and another token then read 151 through the same node. | `TestRemoteReadsOfClientsThatShareWatermarksDoNotGoBackward` in `client`, and `TestForwardersShareTheirWatermarks` in `internal/server/node` | no |
-| [927](927-remote-reads-went-backward-after-a-restore.md) | review-860 | fixed | One Go client read a count of 27 at a standby, and then 9 in the same epoch, after all the disks of that cell were restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client` | no |
-| [930](930-the-list-of-processes-outgrew-a-full-disk.md) | review-930 | fixed | In a large cell, a node with a full disk could not save its list of processes, so no peer that restarted could rejoin through it. | `TestANodeOfALargeCellSavesProcessesOnAFullDisk` in `internal/control/membership` | no |
-| [931](931-a-busy-redis-connection-has-fresh-counters-refused.md) | review-931 | partly fixed | On a connection that always had commands waiting, an INCR was refused as late 61 ms after it was sent, though the timeout was 2 s. | `TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy` in `internal/server/redis` | no |
-| [935](935-a-majority-that-was-given-up-serves-again.md) | review-935 | partly fixed | Nodes that `node trust` had given up started while the trusted nodes were down, and acknowledged a write that the cell did not keep. | `TestAMajorityThatWasGivenUpStopsForGoodOnceItMeetsATrustedNode` in `cmd/cellstone` | no |
-| [936](936-a-restarted-replica-took-its-peers-for-given-up.md) | review-936 | fixed | A replica that restarted just after `node trust` took sound peers for empty disks, and kept waiting for them. | `TestARestartedReplicaBelievesPeersThatAppliedAChangeFromBeforeTheTrust` in `internal/replication/replica` | no |
-| [937](937-two-trusts-give-the-same-count.md) | review-937 | fixed | A replica on a trusted disk was dropped by a move that had been given up, because that move came after an earlier trust which the disk had missed. | `TestAMoveThatASecondTrustGaveUpDropsNoReplica` in `internal/replication/replica` | no |
-| [940](940-a-frozen-leader-trusts-its-permits.md) | review-940 | fixed | A range's leader that had been frozen with both its clocks accepted a task's write after the task's successor had begun, which breaks P11. | `TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit` in `internal/lab/sim` | no |
-| [945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md) | review-945 | fixed | A failover to a restored standby did not say that accepted jobs may be missing, because the directory had a new leader. | `TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs` in `internal/lab/sim` | no |
-| [946](946-a-new-directory-leader-and-a-silent-standby.md) | review-946 | fixed | A write that had waited for the standby was at no home and in no salvage, after its home was restored and the silent standby was failed over. | `TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome` in `internal/lab/sim` | no |
-| [947](947-remote-reads-across-the-spans-of-a-stream.md) | review-947 | fixed | One Go client read a span at watermark 2000, and then another span of the same stream at 1000, after their standby was replaced. | `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced` in `client` | no |
-| [948](948-a-learner-that-outlives-a-trust.md) | review-948 | fixed | In one of 60 new seeds, two replicas of a range had different contents at the same log index after `node trust`. | `TestReplicasAgreeAfterATrustThatALearnerOutlives` in `internal/lab/sim` | yes, by `TestGoingBackSeeds`, with seed 94538 |
-| [949](949-a-salvage-lists-a-delete-that-nobody-made.md) | review-949 | fixed | After a home and a range of its standby had both gone back, a salvage listed as deleted a key that the standby had merely lost. | `TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost` in `internal/lab/sim` | no |
-| [1000](1000-a-trust-that-took-effect-in-some-ranges.md) | review-1000 | fixed | Nodes that were given up returned before the trusted metadata range had elected a leader, and the cell ended with no working copy of that range. | `TestAMoveThatWasGivenUpDropsNoReplicaThatHasYetToElectALeader` in `internal/replication/replica` | no |
-| [1001](1001-elections-that-wait-for-slow-disks.md) | replication-4, suspects-4 | fixed | With one node dead and another syncing in 600 ms, or with every disk syncing in 1.1 s, ranges elected no leader and even reads failed. | `TestStoryAnElectionWaitsForAVoterWithASlowDisk` in `internal/lab/sim` | no |
-| [1002](1002-a-hung-leader-with-unfit-followers.md) | replication-6 | fixed | A leader with a hung disk answered nothing, and did not hand over, because one follower had a wrong clock and the other was low on space. | `TestStoryALeaderWhoseDiskHangsYieldsToFollowersThatAreOnlyUnfit` in `internal/lab/sim` | no |
-| [1003](1003-a-large-write-on-a-slow-link.md) | records-K16 | fixed | On a link of 100 Mbit/s inside a cell, ten writes of 2 MiB caused 182 elections. | `TestALargeFrameOnASlowLinkShowsThatItsSenderIsAlive` in `internal/replication/transport` | no |
-| [1004](1004-a-repair-across-a-cut-link.md) | replication-8 | fixed | A range stayed at two copies for good, because one link between its leader and the node that was chosen for the third was cut. | `TestStoryARepairGoesElsewhereIfItsLeaderCannotReachTheNewReplica` in `internal/lab/sim` | no |
-| [1005](1005-a-move-of-a-range-that-was-given-up.md) | replication-10 | fixed | `node remove` said that an empty node held a replica, because the planner still had a move for a range that the cell had given up. | `TestAnEmptyNodeCanBeRemovedAfterAMovingRangeIsGivenUp` in `internal/control/controller` | no |
-| [1006](1006-old-failures-held-back-repair.md) | aging-7 | fixed | After several machines had died and been replaced, repair slowed down and then stopped, because the dead nodes still counted as missing. | `TestStories/old-failures` in `internal/control/controller` | no |
-| [1007](1007-the-rows-of-abandoned-ranges.md) | aging-4 | fixed | Each new controller read the rows of every range that its cell had ever given up, and past a million it could not read them in time. | `TestANewControllerReadsNoMoreAsCopiesComeAndGo` in `internal/control/controller` | no |
-| [1020](1020-a-new-table-stopped-the-streams.md) | cells-1 | fixed | After `table create` in a fleet with one dark rack, the lag of all tables grew without bound, and writes that waited for a standby failed. | `TestStoryANewTableDoesNotStopTheStreamsOfTheOthers` in `internal/lab/sim` | no |
-| [1021](1021-a-failover-exited-0-while-a-range-did-not-serve.md) | records-K11 | fixed | `cell failover` exited 0 although a range of a promoted span had lost its majority in the new home. | `TestStoryARepeatedFailoverNamesANewHomeWhoseRangeHasLostItsMajority` in `internal/lab/sim` | no |
-| [1022](1022-a-lag-limit-lapsed-after-a-failover.md) | records-K14 | fixed | A promoted span of a table with a lag limit of 1 s took writes 20 s later, with no standby at all. | `TestStoryAPromotedSpanWithALagLimitRefusesWritesUntilItHasAStandby` in `internal/lab/sim` | no |
-| [1023](1023-a-lost-span-could-not-be-given-up.md) | cells-8 | fixed | After the loss of a cell with a `--no-standby` table, its keys could never be written again, no table could be backed up, and no new cell could take the name. | `TestStoryASpanWhoseCopiesAreAllLostCanBeGivenUp` in `internal/lab/sim` | no |
-| [1024](1024-the-directory-dies-in-mid-move.md) | suspects-10 | partly fixed | 30 s after the directory died during a drain, half of the keys could not be read, and status said that the cells go on without it. | `TestStatusSaysThatASpanInMidMoveWaitsForTheDirectory` in `internal/server/adminserver` | no |
-| [1040](1040-a-saturated-link.md) | cells-2 | partly fixed | Through a link of 2 Mbit/s with 6 s of queue, streams advanced at 0% of real time, and a home served nothing for 40 s of 50. | `TestStoryStreamsShareASaturatedLinkAndThenDrain` in `internal/lab/sim` | no |
-| [1041](1041-writes-that-wait-for-a-standby-that-is-behind.md) | suspects-14 | fixed | With a delay of 1 s each way, `put --wait-remote` in a busy range and `job run` failed, whatever their timeout. | `TestStoryAWriteWaitsForAStandbyThatIsFarBehindABusyRange` in `internal/lab/sim` | no |
-| [1042](1042-the-clocks-of-a-stream-in-a-large-cell.md) | aging-2 | fixed | In a cell of 30 nodes, a restart of a stream's replicas after its home was lost had the failover refused with `lag_unknown`. | `TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes` in `internal/lab/sim` | no |
-| [1043](1043-a-backup-on-a-narrow-link.md) | suspects-13 | fixed | A backup of eight values of 1 MiB over 2 Mbit/s gave up after 134 s. | `TestATransferOutlastsItsTimeoutWhileBytesAreMoving` in `internal/platform/rangeclient` | no |
-| [1044](1044-a-backfill-from-an-overloaded-home.md) | load-7 | fixed | After four minutes a page had 64 KiB, where four times the span's writes would have been 200 KiB. | `TestABackfillFromAnOverloadedHomeReachesFourTimesItsSpansPace` in `internal/multicell/stream` | no |
-| [1045](1045-many-ranges-on-a-saturated-link.md) | review-1045 | partly fixed | In the simulation, through 2 Mbit/s, the stated lag of a stream with many ranges grew almost as fast as time passed. | `TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink` in `internal/lab/sim` | no |
-| [1060](1060-rows-that-are-read-ahead.md) | load-3 | fixed | A reader's 50 KB of legal transactions took a node to three times its `--memory`. | `TestRowsThatAreReadAheadStayWithinTheirLimit` in `internal/storage/store` | no |
-| [1061](1061-a-stranger-holds-answers-open.md) | suspects-7 | fixed | With 2 MiB of HTTP/2 requests and no token, a caller took a node with `--memory 256MiB` to 1.5 GiB. | `TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken` in `internal/server/node` | no |
-| [1062](1062-listeners-count-what-they-hold.md) | clients-2 | fixed | Any token could take a node from 50 to 5,000 MiB in four ways, or shut other gRPC and JSON callers out for good. | `TestAMessageOfCountlessEmptyOpsIsRefusedBeforeItIsDecoded` in `internal/server/gateway` | no |
-| [1063](1063-forwarders-get-around-a-cut-link.md) | records-K4 | fixed | While one link between two nodes was cut, calls that either node forwarded failed for every key that the other led. | `TestJSONAndRedisAreServedAtBothEndsOfACutLink` in `internal/server/node` | no |
-| [1064](1064-the-listeners-limits-add-up.md) | review-1064 | fixed | Ten kinds of flood at once, from one reader's token and from strangers, took a node with `--memory 512MiB` to 548 MiB. | `TestFloodsOnEveryListenerAtOnceFitInMemoryAndLeaveRoomForOthers` in `internal/server/node` | no |
-| [1080](1080-a-scan-listed-an-expired-key.md) | clients-9 | fixed | After 2,048 expired keys in a row, a scan through gRPC or JSON listed the last of them, with `found` set to false. | `TestAScanGoesOnPastExpiredKeysAndListsNoneOfThem` in `internal/server/gateway` | no |
-| [1081](1081-a-sound-store-was-called-corrupt.md) | storage-5 | fixed | If a compaction added blob files just as a store opened, the check for missing blob files failed, and the node set its sound store aside. | `TestACompactionThatAddsBlobFilesDoesNotMakeASoundStoreLookCorrupt` in `internal/storage/store` | no |
-| [1082](1082-a-quiet-node-got-slower-every-minute.md) | aging-1 | fixed | Under about 100 writes and 100 scans a second in a table with a standby, the p99 rose from 23 ms to 163 ms in 22 minutes, and nodes held elections with no fault. | `TestAQuietRangeWithAStandbyCostsNoMoreAsTheHoursPass` in `internal/storage/store` | no |
-| [1083](1083-a-scan-over-deleted-keys-froze-its-node.md) | storage-4 | fixed | One scan over 200,000 keys that had just been deleted held the event loop for over a second, and the cell held three elections. | `TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes` in `internal/storage/store` | no |
-| [1084](1084-overloaded-disks-answered-nothing.md) | load-1 | fixed | Offered three times the reads that its disks could do, a cell refused none of them, and answered none in time. | `TestAConnectionThatIsOfferedMoreThanTheDiskCanReadRefusesTheExcess` in `internal/server/node` | no |
-| [1085](1085-readers-used-up-threads-and-files.md) | load-2 | fixed | Sixty clients that read from a slow disk took a node to its limit of 1,000 threads, and 400 took one to its limit of 1,024 files. Each time the node exited. | `TestAllOfANodesConnectionsShareABoundedNumberOfReaders` in `internal/server/node` | no |
-| [1086](1086-a-node-outgrew-its-memory.md) | load-4 | fixed | A node that was built with cgo, as a plain `go build` does, passed `--memory` as its data grew, and was killed where it was held to that. | `TestABlockCacheThatManyThreadsFillTakesItsMemoryOnlyOnce` in `internal/server/node` | no |
-| [1087](1087-some-replicas-got-no-filter.md) | load-5 | partly fixed | A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls. | `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` and `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` in `internal/storage/store`, and `restart-on-a-large-store.py` in `internal/lab/knownbug/reproduce`, which is marked as expected to fail | no |
-| [1100](1100-one-full-disk-and-one-other-fault-stopped-reads.md) | replication-7, records-K3 | fixed | A follower with an exhausted disk dropped an entry that the range could not commit without it, because the other follower was cut off or hung, and every read waited behind that entry. | `TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot` in `internal/lab/sim` | no |
-| [1101](1101-status-counted-a-replica-on-a-full-disk.md) | suspects-8 | fixed | Status said that the cell could lose one more node while a replica was far behind on a full disk, and still said "serving" after that loss had stopped ranges. | `TestAReplicaThatIsBehindOnAFullDiskIsNoSpare` in `internal/control/controller` | no |
-| [1102](1102-a-change-of-the-metadata-range-waited-for-disk-space.md) | storage-2 | fixed | On full disks, a drain made every member of the metadata range stop applying entries, and reads failed after the next election. | `TestAChangeOfTheCellGroupDoesNotWaitForDiskSpace` in `internal/replication/multiraft` | no |
-| [1103](1103-snapshots-filled-the-disks.md) | storage-1 | fixed | A repair sent nodes snapshots that did not fit, the half-written files filled their disks, and the cell refused writes until those nodes were restarted. | `TestASnapshotThatRunsOutOfSpaceIsDeletedAndNotTakenAgainAtOnce` in `internal/replication/snapshot` | no |
-| [1104](1104-a-compaction-took-the-last-space.md) | suspects-5 | fixed | After ordinary writes had been refused, a compaction filled the disk and waited for more space while it kept its output, so that the user could not delete anything. | `TestACompactionThatDoesNotFitGivesItsSpaceBack` in `internal/storage/store` | no |
-| [1105](1105-a-standby-with-full-disks-could-not-be-promoted.md) | suspects-6 | fixed | A failover to a standby that had a little less than `--min-free-space` was refused, with the false reason that the standby did not answer. | `TestStoryAStandbyWithFullDisksIsPromoted` in `internal/lab/sim` | no |
-| [1106](1106-the-fourth-start-on-a-full-disk.md) | suspects-11 | fixed | Each start on a full disk took files from the reserve and none came back, so the fourth waited for space and its cell answered no reads. | `TestTheLogAndTheStoreOpenAgainAndAgainOnAFullDisk` in `internal/server/node` | no |
-| [1107](1107-refused-writes-crowded-out-reads.md) | load-6 | fixed | Callers resent writes to a cell whose disks were full, and 12 to 30% of a few reads ended as `overloaded` or timed out. | `TestOnFullDisksWritesGiveWayToReads` in `internal/replication/admission` | no |
-| [1120](1120-a-refused-job-ran.md) | suspects-9 | fixed | `job run` exited 3, which says that nothing was changed, and the job ran. | `TestNoCommandIsRefusedAfterAnAttemptThatMayHaveTakenEffect` and `TestNoCommandIsRefusedWhileItWaitsForItsOwnChange` in `cmd/cellstone/internal/cli` | no |
-| [1121](1121-a-failover-waited-for-a-paused-node.md) | records-K12 | fixed | The failover finished after 10 s, but the command waited for its whole timeout, because the node that took its request was paused. | `TestACommandLeavesANodeThatIsPausedInMidCall` in `cmd/cellstone/internal/cli` | no |
-| [1122](1122-a-writer-could-move-a-ranges-clock.md) | records-K15 | fixed | One write moved a range's clock nine years ahead, and a later failover stated that date as the cut-off of the whole stream. | `TestStoryAClientCannotMoveAFailoversCutOffIntoTheFuture` in `internal/lab/sim` | no |
-| [1123](1123-a-step-back-was-taken-for-a-freeze.md) | review-1123 | fixed | After every wall clock stepped back by a minute, a failover stated a possible loss that was a minute too long, and was refused for it. | `TestClocksThatStepBackTogetherAreNotTakenForAFreeze` in `internal/replication/celltime` | no |
-| [1124](1124-no-alert-for-a-cell-that-is-cut-off.md) | operations-6 | fixed | A cell was cut off and refused every read for over a minute, and no critical alert was even pending. | `TestACellThatIsCutOffSaysThatItIsUnleased` in `internal/server/adminserver`, and two stories in `deploy/prometheus/alerts_test.yml` | no |
-| [1125](1125-status-called-served-keys-out-of-reach.md) | records-K13 | fixed | A node whose cell was cut from the two others said "Some keys are out of reach", although no write failed. | `TestACellThatOthersCanReachIsNotCalledOutOfReach` and `TestANodeThatReachesNobodySaysWhoseViewItGives` in `internal/server/adminserver` | no |
-| [1126](1126-a-cell-that-was-cut-off-denied-a-table.md) | clients-10 | fixed | A cell answered `unknown_table` for a table that had been created while it was cut off, so the caller did not try again. | `TestKeysAmongCells` in `cmd/cellstone` | no |
-| [1127](1127-the-maintenance-of-a-retired-domain.md) | operations-9 | fixed | After the last node of a domain under maintenance was removed, that maintenance could not be ended, and blocked every other. | `TestStories` in `internal/control/controller`, with `testdata/maintenance-of-a-retired-domain` | no |
-| [1128](1128-routes-that-did-not-fit-in-a-frame.md) | records-K17 | fixed | A new client could not use a table of over about 26,000 ranges in one cell, and got "malformed frame". | `TestANewClientCanUseATableOfManyRanges` in `client` | no |
-| [1129](1129-documented-steps-that-misled.md) | operations-commands | fixed | An independent review followed the documents to the letter, and eight steps failed or misled. | `TestADrainIsNotDoneWhileItsNodeMayRunATask` in `cmd/cellstone/internal/cli` | no |
-| [1140](1140-a-forgotten-lease-is-waited-out-once.md) | promises-3 | fixed | The task of a machine that came back with an empty disk waited 35 s to run again, because each new scheduler began the wait anew. | `TestATaskOfAnEmptiedNodeRunsAgainInTimeThoughLeadersChange` in `internal/jobs/scheduler` | no |
-| [1141](1141-room-is-asked-for-the-smallest-tasks-too.md) | jobs-11 | fixed | Behind 64 queued sizes that fitted nowhere, a task was never passed to a cell that had room for it. | `TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting` in `internal/jobs/scheduler/engine` | no |
-| [1142](1142-the-tasks-of-a-cell-are-bounded.md) | jobs-4, aging-3 | fixed | Queued or finished tasks took the scheduler's memory without bound, and a new scheduler took longer than a lease to read them. | `TestAcceptedJobsFitInTheSchedulersMemory` in `internal/jobs/scheduler/engine` | no |
-| [1143](1143-every-cell-gets-a-share-of-the-jobs.md) | fleetsim-8 | fixed | A cell with under 1/256 of the checkout nodes was home to no docket, so none of its machines could run a task. | `TestEveryActiveCellIsHomeToADocket` in `internal/multicell/directory` | no |
-| [1144](1144-a-forgotten-loan-stays-returned.md) | aging-5 | fixed | A returned loan became active again in every cell, when a cell that had been down came back after 100 other loans. | `TestAReturnedLoanStaysReturnedWhenACellComesBackAfterManyOtherLoans` in `internal/jobs/loan` | no |
-| [1145](1145-a-limit-on-a-tasks-threads.md) | jobs-8 | fixed | A task could use up the threads that it shared with its node, which then aborted. | `TestTasksLeaveTheirNodeSomeThreads` in `internal/jobs/runner` | no |
-| [1146](1146-temporary-and-deleted-files-of-tasks.md) | jobs-12, suspects-12 | fixed | A task's files in `/var/tmp`, and deleted files that it had mapped, filled the disk uncounted, so the store refused writes. | `TestADeletedFileThatATaskHasMappedIsCounted` in `internal/jobs/runner` | no |
-| [1147](1147-tasks-outlive-low-disks-and-two-machines.md) | suspects-3 | partly fixed | Tasks on healthy machines were killed, and ran nowhere, whenever their cell could not store or confirm their leases. | `TestStoryTasksOutliveTheirSchedulerWhileDisksAreLow` in `internal/lab/sim` | no |
-| [1148](1148-a-woken-leader-shortens-a-ttl.md) | review-1148 | fixed | A leader that had been frozen with its clocks for 3 s set a ttl of 5 s as it woke, and the key expired 3 s early. | `TestStoryALeaderThatHasJustWokenDatesATTLByTheTrueTime` in `internal/lab/sim` | no |
-| [1160](1160-a-new-tables-standby-was-held-to-another-stream.md) | review-1160 | fixed | A client that had read from one of a home's streams would get no remote read from a table in another, stalled stream, although no standby had been replaced. | `TestOnlyAStandbyThatFollowsAnotherIsMarkedAsAReplacement` in `internal/multicell/directory` | no |
-| [1161](1161-a-short-freeze-was-counted-late.md) | review-1161 | fixed | A node that had been frozen for 170 ms did not add that to its lags when a peer showed it. | `TestAShortFreezeIsCountedAtOnce` in `internal/replication/celltime` | no |
-| [1162](1162-an-unsigned-clock-hid-signed-ones.md) | review-1162 | fixed | A client kept an unsigned clock as its highest, so its writes carried nothing that a range would accept. | `TestAnUnsignedClockDoesNotDisplaceASignedOne` in `client` | no |
-| [1170](1170-checkout-scales-after-a-failover.md) | review-1170 | fixed | Once a failover had brought a cell more batch tasks than its limit, it refused to scale checkout's services up. | `TestCheckoutScalesUpThoughAFailoverHasBroughtMuchBatchWork` in `internal/jobs/scheduler/engine` | no |
-| [1171](1171-forgotten-leases-outgrow-the-record.md) | review-1171 | fixed | The ages of 100,000 forgotten leases did not fit in the scheduler's record, which is one value. | `TestTheAgesOfManyForgottenLeasesFitInOneValue` in `internal/jobs/scheduler/engine` | no |
-| [1180](1180-a-long-pipeline-of-counters.md) | review-1180 | fixed | On a connection that had sent no `HELLO`, 62,808 INCRs of one pipeline were applied and answered over 3 s after it was sent, though the timeout was 2.5 s. | `TestWhichPipelinesMayOutlastTheirTimeout` in `internal/server/redis` | no |
-| [1181](1181-a-paused-node-and-redis.md) | review-1181 | fixed | An INCR and a SET that were sent to a stopped process were applied 6 s later, though the timeout was 2.5 s. | `TestAWriteThatHasWaitedForAPausedNodeIsRefused` in `internal/server/redis` | no |
-| [1182](1182-strangers-close-other-connections.md) | review-1182 | fixed | While strangers held 2,400 unfinished requests, every JSON get of a 200 KB value lost its connection. | `TestAFloodOverManyConnectionsClosesOnlyItsOwn` in `internal/server/node` | no |
-| [1183](1183-hand-offs-have-no-limit-in-bytes.md) | review-1183 | fixed | While a node's event loop was busy, its queue could take 256 hand-offs of up to 8 MiB each. | `TestRequestsThatWaitForABusyLoopAreBoundedInBytes` in `internal/server/node` | no |
-| [1184](1184-a-restore-is-refused-as-overloaded.md) | review-1184 | fixed | A restore of 16 tables into an idle cell with `--memory 512MiB` ended as interrupted, because a step was refused as `overloaded`. | `TestASmallNodeHasRoomForAllTheStepsOfARestore` in `internal/server/node` | no |
-| [1185](1185-fresh-counters-beside-large-values.md) | review-1185 | partly fixed | With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s. | `TestHoldingRepliesBackGivesABusyConnectionANewDate` in `internal/server/redis` | no |
-| [1190](1190-a-batch-node-stopped-a-restored-cell.md) | review-1190 | fixed | The controller of a restored cell stopped, and told the operator to empty its folder, because a batch node still had a map from after a `node trust`. | `TestABatchNodesMapDoesNotStopACellThatWasRestoredToBeforeATrust` in `internal/control/membership` | no |
-| [1191](1191-a-trusted-replica-that-left-kept-its-range-in-doubt.md) | review-1191 | fixed | The controller never again recorded a move or a split of a range, after one report from a trusted replica that the range then dropped. | `TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft` in `internal/control/controller` | no |
-| [1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md) | review-1192 | fixed | A new controller let nodes that `node trust` had given up serve their range again, if the map had kept their split and no trusted node had reported to it. | `TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt` in `internal/control/controller` | no |
-| [1193](1193-a-trusted-replica-served-keys-that-had-split-off.md) | review-1193 | fixed | A trusted replica that had missed a split acknowledged writes to keys that belonged to a healthy range on other nodes, and that range never had them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndMovedAway` in `internal/lab/sim` | no |
-| [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md) | review-1194 | fixed | After `node trust`, the map kept a split that the trusted replicas lacked, and the two never agreed again. | `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit` in `internal/lab/sim` | no |
-| [1195](1195-routes-from-before-a-trust.md) | review-1195 | fixed | After `node trust` on old disks whose ranges had since moved, the stream from that cell stalled for about 60 s, although the cell was settled. | `TestARouteFromAfterATrustReplacesOneThatWasGivenUp` in `internal/platform/routecache` | no |
-| [1200](1200-a-blob-file-waited-for-space.md) | review-1200 | fixed | A compaction whose blob file found no space waited for some, and kept all its output meanwhile, so the disk stayed full. | `TestABlobFileThatRunsOutOfSpaceIsGivenUp` in `internal/storage/store` | no |
-| [1201](1201-a-move-to-a-node-without-room-never-ended.md) | review-1201 | fixed | A repair went on offering its snapshot to a node that declined it for its size, although other nodes had room, so the range stayed one replica short. | `TestARepairLeavesANodeThatHasLostItsRoomSinceTheMoveBegan` in `internal/control/controller` | no |
-| [1202](1202-new-jobs-used-up-the-reserve.md) | review-1202 | fixed | A cell whose disks were full went on accepting jobs, until its nodes had no space for their logs and no range served. | `TestStoryACellWithExhaustedDisksTakesNoNewJob` in `internal/lab/sim` | no |
-| [1220](1220-the-last-copy-of-a-span-that-was-given-up.md) | review-1220 | fixed | After `cell forget` had emptied a span, an older copy in another cell held its keys, but no salvage listed them, and the copy was then deleted. | `TestStoryASalvageListsEveryKeyOfASpanThatWasGivenUp` in `internal/lab/sim` | no |
-| [1221](1221-old-spans-were-all-backfilled-at-once.md) | review-1221 | fixed | A cell sent six backfills at once instead of two, when it was given its first neighbor, or was drained of tables without standbys. | `TestOldSpansThatHaveNeverChangedAreBackfilledTwoAtATime` in `internal/multicell/directory` | no |
-| [1222](1222-a-lag-limit-lapsed-in-two-more-ways.md) | review-1222 | fixed | Spans of a table with a lag limit were allowed to take writes with no standby, although the fleet had a cell for one. | `TestANewTableWithALagLimitWaitsForAStandbyWhoseCellIsDown` in `internal/multicell/directory` | no |
-| [1223](1223-a-false-delete-after-the-clocks-went-back.md) | review-1223 | fixed | A key that a restored home had just written was listed as deleted by the salvage of its standby. | `TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo` in `internal/lab/sim` | no |
-| [1224](1224-a-forgotten-home-deleted-its-keys-on-its-return.md) | review-1224 | fixed | A cell that had been forgotten went on taking orders, and deleted them, with all the span's other keys, as soon as it was reconnected. | `TestStoryAHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeysForASalvage` in `internal/lab/sim` | no |
-| [1230](1230-a-slow-warm-up-built-no-filter.md) | review-1230 | fixed | A restarted node that could not count all its keys in three minutes ended its warm-up with no Bloom filter at all, and then took its leaderships back. | `TestWarmingUpThatRunsOutOfTimeHasBuiltTheBusiestReplicasFilter` in `internal/storage/store` | no |
-| [1231](1231-wide-transactions-took-the-disk.md) | review-1231 | fixed | While one table overloaded a node's disk with transactions of 100 rows, another that asked for a fifth of the disk had 95% of its requests refused. | `TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers` in `internal/server/node` | no |
-| [1240](1240-a-deposed-scheduler-and-an-earlier-seal.md) | review-1240 | fixed | In a test, a scheduler that had lost its job shard still confirmed a request that changed nothing in its own stale state. | `TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal` in `internal/jobs/scheduler` | no |
-| [1241](1241-a-paced-write-ignored-its-deadline.md) | review-1241 | fixed | In a test, a write with a deadline of 1 s waited a minute for a peer that acknowledged nothing. | `TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing` in `internal/platform/pacing` | no |
-| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | fixed | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim` | no |
-| [1243](1243-status-across-a-saturated-link.md) | review-1243 | fixed | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim` | no |
-| [1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md) | review-1251 | fixed | After one attempt had an unknown outcome, `cell drain --detach` on a cell that was cut off printed nothing, and repeated its refused request for up to 24 hours. | `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli` | no |
-| [1252](1252-a-salvage-just-after-a-restore-is-empty.md) | review-1252 | fixed | One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby. | `TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes` in `internal/server/adminserver` | no |
-| [1260](1260-a-probe-that-was-always-about-to-expire.md) | review-1260 | fixed | After a failure that outlasted the callers' timeout and left the same leader in place, a client under a steady load sent a healthy range nothing that could succeed, for as long as the load lasted. | `TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout` in `client` | no |
-| [1261](1261-a-busy-client-never-found-a-restored-cell.md) | review-1261 | fixed | After a cell had gone back to old disks, Go clients went on reporting `unreachable` for some of its ranges, although the cell was settled. | `TestABusyClientFindsARestoredCell`, `TestABusyClientFindsARestoredRangeThatHasALaterTerm` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client` | no |
-| [1262](1262-a-stall-of-a-range-that-did-not-exist.md) | review-1262 | fixed | A drill reported that two ranges took no write for 121 s, during which those ranges did not exist and their keys belonged to others. | `TestARangeDoesNotStallWhileItDoesNotExist` in `internal/lab/workload/checkout` | no |
-| [1270](1270-a-leftover-replica-hid-a-working-route.md) | review-1270 | fixed | A cache of routes replaced a range's working route with that of a trusted replica which the range had dropped, and then ignored the range's real members. | `TestATrustedReplicaWithNoLeaderDoesNotHideAWorkingRoute` in `internal/platform/routecache` | no |
-| [1271](1271-both-sides-of-a-split-were-trusted.md) | review-1271 | fixed | A trusted replica that had missed a split went on acknowledging writes to keys of the part that split off, although that part had been trusted too and served them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo` in `internal/lab/sim` | no |
-| [1280](1280-a-frozen-home-deleted-its-keys.md) | review-1280 | fixed | A home was cut off while it was frozen for a move, its span was given up, and it deleted the last copy of the span's keys when it was reconnected. | `TestStoryAFrozenHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeys` in `internal/lab/sim` | no |
-| [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md) | review-1300 | fixed | In the simulation, a home refused a write for lack of a lease, about 8 s after its link to its standby had become narrow. | `TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow` in `internal/lab/sim` | yes, `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` |
-| [1310](1310-a-scan-over-deleted-keys-has-no-bound.md) | review-1310 | fixed | One scan over three million deleted keys of a tag took 535 ms, and a scan runs on its node's event loop. | `TestAScanOverDeletedKeysReturnsToItsCallerAfterBoundedWork` in `internal/storage/store` | no |
-| [1311](1311-an-idle-cell-uses-up-its-reserve.md) | review-1311 | fixed | An idle cell with full disks wrote 110 bytes of log a second, which would use up the default reserve in about a week, and stop its reads. | `TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs` in `internal/lab/sim` | no |
-| [1312](1312-a-cell-of-a-very-large-fleet-gets-no-jobs.md) | review-1312 | fixed | In a settled fleet of 150 cells, one cell was home to no docket, so it could run no task. | `TestBalancingGivesEveryCellADocket` in `internal/multicell/directory` | no |
-| [1313](1313-one-wide-transaction-stalled-its-table.md) | review-1313 | fixed | Beside three greedy tables, a table that asked for less than its share of the disk had a third of its requests refused, because one each second was wide. | `TestAnOccasionalWideTransactionDoesNotCostAModestTableItsOtherRequests` in `internal/server/node` | no |
-| [1320](1320-one-side-of-a-restored-range-was-never-found.md) | review-1320 | fixed | A restored range split, the leader that the client knew still led one side, and under a steady load every call to the other side timed out for as long as the load lasted. | `TestABusyClientFindsBothSidesOfARestoredRangeThatHasSplit` in `client` | no |
-| [1400](1400-the-map-missed-a-split-too.md) | review-1400 | fixed | If the metadata range and a data range were both trusted as they were before a split, the part that split off kept running on other nodes, and both ranges served its keys. | `TestAPartThatSplitOffKeepsItsKeysThoughTheMapMissedTheSplitToo` in `internal/control/controller` | no |
-| [1401](1401-a-range-restored-to-before-a-split.md) | review-1401 | fixed | When all the disks of a range were restored to before a split, and the metadata range was not, it acknowledged writes to keys that a healthy range served elsewhere. | `TestStoryARangeThatIsRestoredToBeforeASplitDoesNotServeThePartThatMovedAway` in `internal/lab/sim` | no |
-| [1402](1402-a-trusted-replica-missed-moves.md) | review-1402 | fixed | A node that a range had left in writes that `node trust` gave up refused that range for ever. If both peers of the trusted replica had left, the range never served again. | `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedTheMovesOfBothItsPeers` in `internal/lab/sim` | no |
-| [1403](1403-two-trusted-copies-outvoted-their-source.md) | review-1403 | fixed | A `node trust` on two nodes that had just copied a surviving replica let them elect a leader without the end of the survivor's log, and an acknowledged write was lost. | `TestStories/trust` in `internal/replication/rejoin` | yes |
-| [1405](1405-a-move-held-up-the-drain-that-status-advised.md) | review-1405 | fixed | A part that had split off began a move to the node of a trusted replica that missed the split. That move never ended, so the drain that the trusted replica needed never ran. | `TestAMoveOfAPartIsCalledOffIfItsTargetHasATrustedReplicaFromBeforeTheSplit` in `internal/control/controller` | yes |
-| [1406](1406-a-tombstone-kept-a-range-from-moving-back.md) | review-1406 | fixed | After a trust, a move to a node that had left the range in the writes that were given up never ended, so that range could make no other move or repair. | `TestStoryAPartThatWasBroughtBackCanMoveToANodeThatHadLeftIt` in `internal/lab/sim` | yes |
-| [1407](1407-the-map-missed-the-same-moves.md) | review-1407 | fixed | If the metadata range went back to before the moves that a trusted replica had missed, the former members refused that replica for ever, and status went on advising a trust of them. | `TestStoryACellSettlesIfItsMapMissedTheSameMovesAsATrustedReplica` in `internal/lab/sim` | yes |
-| [1408](1408-a-backlog-held-up-a-repeated-split.md) | review-1408 | fixed | A trusted range that had missed a split, and had over 32 MiB waiting for its standby, would never have served again. | `TestALargeBacklogDoesNotHoldUpARepeatedSplit` in `internal/replication/replica` | no |
-| [1409](1409-range-ids-were-given-out-twice.md) | review-1409 | fixed | A trusted map gave out IDs under which a missing node still had replicas, or any node had tombstones. | `TestATrustedMetadataRangeGivesOutNoIDThatAMissingNodeMayHave` in `internal/control/controller` | no |
-| [1410](1410-status-advised-a-trust-with-no-copy-left.md) | review-1410 | fixed | With all of a range's disks emptied, status advised `node trust` for ever. The command exited 0, and the range never got a leader. | `TestTrustFailsForARangeOfWhichNoCopyIsLeft` in `cmd/cellstone` | yes |
-| [1411](1411-no-trust-helps-after-moves-that-the-map-missed.md) | review-1411 | fixed | When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy. | `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim` | yes |
-| [1412](1412-moves-were-given-up-while-their-nodes-were-down.md) | review-1412 | fixed | If the map had missed a range's moves, a trust took the range back to an old replica without waiting for nodes that were down or cut off, and that had all its writes. | `TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeThatMayHaveItsMovesIsDown` in `internal/control/controller` | no |
-| [1413](1413-status-denied-a-copy-on-a-node-that-was-down.md) | review-1413 | fixed | Status said `no_copy`, and advised a failover or a restore, although starting a stopped node might have brought the range back. | `TestStatusDoesNotSayThatNoCopyIsLeftWhileANodeIsDown` in `internal/control/controller` | no |
-| [1414](1414-a-late-snapshot-could-erase-writes-after-a-trust.md) | review-1414 | fixed | A replica would accept a snapshot from before a trust, though its log had entries from after the trust, if the snapshot had a higher index and no later generation. | `TestALateSnapshotFromBeforeATrustErasesNoWritesWhateverItsGeneration` in `internal/replication/replica` | no |
-| [1415](1415-a-trust-passed-over-a-voter-that-joined-later.md) | review-1415 | fixed | In the simulation, a trusted replica that had missed moves took its range back, although a running voter had the later writes and had said so. Status then told the operator to empty that voter's folder. | `TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater` in `internal/lab/sim` | yes |
-| [1416](1416-no-trust-brought-back-every-part-of-a-range-of-five.md) | review-1416 | fixed | In the simulation, after missed splits and the loss of most disks of a range of five, the map gave the same keys to two ranges, and twenty rounds of trusts did not settle the cell. | `TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff` in `internal/control/controller` | yes |
-| [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md) | review-1417 | fixed | A replica that had missed a split held the last copy of the part that split off. It installed a snapshot of the other part, which erased that copy and its acknowledged writes. | `TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff` in `internal/lab/sim` | yes |
-| [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md) | review-1418 | fixed | After most disks of a range were lost, two nodes with old copies were trusted. The controller chose the earlier copy, stopped the node with the later one, and told the operator to empty its folder. | `TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy` in `internal/control/controller` | yes |
-| [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md) | review-1419 | fixed | A range left a stopped node and then lost all its other current disks. That node started, learned that it had left, and discarded the only copy of an acknowledged write before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfAWrite` in `internal/lab/sim` | no |
-| [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md) | review-1420 | fixed | In the simulation, a restored home had lost a delete, and the salvage of its standby did not list it. | `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw` in `internal/lab/sim` | no |
-| [1445](1445-a-task-never-left-behind-a-lag-of-over-30-s.md) | review-1445 | fixed | With the stream of jobs 40 s behind, a lost task had not run again after 160 s, although another cell had room. | `TestALostTaskLeavesInTheEndThoughTheLagOutlastsTheFirstWait` in `internal/jobs/scheduler` | no |
-| [1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md) | review-1446 | fixed | In the simulation, with a round trip of 2 s and writes of 6 KB/s, a standby fell 41 s behind in 80 s. Without the horizon it stayed 3 or 4 s behind. | `TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |
-| [1450](1450-a-heavy-stream-starved-without-its-horizon.md) | review-1450 | fixed | In the simulation, on a link of 2 Mbit/s with a round trip of 1.4 s, a stream with a backlog advanced by 6 s in 90 s. Before the fix of review-1446 it advanced by 15 s. | `TestStoryAHeavyStreamGetsItsShareThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |
-| [1452](1452-a-late-answer-never-asked-for-the-map.md) | review-1452 | fixed | In the simulation, with a round trip of 2.4 s to every cell, a directory that was restored from a backup still knew nothing of a later failover after 30 s. | `TestStoryARestoredDirectoryLearnsOfAFailoverThoughItsAnswersAreLate` in `internal/lab/sim` | no |
-| [1460](1460-a-large-replica-looked-too-small-to-warm-up.md) | review-1460 | fixed | A restarted node said that it had warmed up, though one large replica had no Bloom filter, and the others had taken its share of the memory. | `TestAReplicaWithManyKeysWarmsUpThoughItLooksSmall` in `internal/storage/store` | no |
-| [1461](1461-a-cell-that-had-spent-its-ration-could-not-be-drained.md) | review-1461 | fixed | After one range on nearly exhausted reserves had spent its ration of entries, a drain of its cell never moved the span. | `TestStoryACellThatHasSpentItsRationCanBeDrained` in `internal/lab/sim` | no |
-| [1462](1462-a-standby-that-had-spent-its-ration-did-not-serve.md) | review-1462 | fixed | A failover to a standby with one range on nearly exhausted reserves reported success, and the span then served not even reads. | `TestStoryAStandbyThatHasSpentItsRationIsPromoted` in `internal/lab/sim` | no |
-| [1463](1463-a-dump-listed-rows-twice-after-a-gap.md) | review-1463 | fixed | An ordered read could yield a gap out of order, and the next page of a seeding, a backfill or a salvage then repeated up to 512 rows. | `TestADumpListsNoRowTwiceAfterAGap` in `internal/storage/store` | no |
-| [1485](1485-strangers-use-the-ledger-against-tokens.md) | review-1485 | fixed | When tokens held most of the listeners' ledger, idle connections with no token made the node close connections that had one. | `TestStrangersEvictNoTokenThatNearlyFillsTheLedger` in `internal/server/node` | no |
-| [1486](1486-large-writes-fill-the-ledger.md) | review-1486 | fixed | When 150 Go clients each wrote one value of 1 MiB at a time to nodes with 256 MiB, the ledger closed 12 and 33 of their connections in two runs of 5 s. | `TestWritersThatWaitForABusyNodeDoNotFillTheLedger` in `internal/server/node` | no |
-| [1490](1490-questions-about-routes-close-connections.md) | review-1490 | fixed | With 748 clients on nodes that take 768, a pause of two nodes for 1.5 s made the third close connections, and 35 JSON writes lost their answers. | `TestQuestionsFromClientsInNearlyEverySeatCloseNoConnection` in `internal/server/node` | no |
-| [1491](1491-floods-with-writes-pass-the-least-memory.md) | review-1491 | fixed | Under floods of reads and of 1 MiB writes on every listener at once, a node with `--memory 256MiB` peaked at up to 322 MiB. | `TestTheSmallestNodeKeepsWithinItsMemoryUnderFloodsOfReadsAndWrites` in `internal/server/node` | no |
-| [1500](1500-an-heirs-streams-starve-its-standby.md) | review-1500 | partly fixed | While a lost cell's shoppers flooded two heirs with slow disks, one of them kept only 25% to 84% of its own traffic, and the new standbys were not seeded within minutes. | `TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory` in `internal/lab/drill`, marked as expected to fail; it runs with `CELLSTONE_SOAK`, as does `TestNeighborsKeepTheirTrafficBesideEachOthersStreams`, which shows what is fixed | no |
-| [1501](1501-the-stampede-drill-checks-its-premise.md) | load-stampede | partly fixed | The drill passed while a neighbor kept 78% of its traffic, and it never checked that the neighbors' own peak fitted. The drill is fixed; what is left in the product is review-1500. | `TestANeighborKeepsItsTrafficUnderALostCellsFlood` in `internal/lab/drill` | no |
-| [1520](1520-writes-through-one-gateway-lost-their-order.md) | review-1520 | fixed | A write that was sent through a node after another token's write had been acknowledged there could get the lower version, so a standby could show it without the earlier one. | `TestWritesOfClientsThatShareWatermarksKeepTheirOrder` in `client` | no |
-| [1521](1521-a-passed-task-forgot-its-permits.md) | review-1521 | fixed | In a test, a scheduler that opened a job shard a second time granted a task at once, although the task's permits from another cell had up to 4.4 s left. | `TestAPassedTaskWaitsForItsPermitsThoughItsDocketIsOpenedAgain` in `internal/jobs/scheduler/engine` | no |
-| [1522](1522-a-change-of-ports-hid-a-service.md) | review-1522 | fixed | As soon as an update renamed a service's first port, or put another before it, `job lookup` listed none of the tasks that the update had yet to reach. | `TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts` in `internal/jobs/scheduler/engine` | no |
-| [1523](1523-job-logs-left-out-a-silent-cell.md) | review-1523 | fixed | While a cell that had run some of a job's tasks was down, `job logs` printed the rest of the output, with no warning and with `silent` empty. | `TestJobLogsNamesACellWhoseOutputIsMissing` in `cmd/cellstone/internal/cli` | no |
-| [1524](1524-a-node-of-a-silent-cell-was-called-unknown.md) | review-1524 | fixed | `node remove`, `node drain`, `node trust` and `maintenance` exited 1 and said that a node or a domain did not exist, when its cell was only out of reach. | `TestANodeIsNotCalledUnknownWhileItsCellMayBeSilent` in `cmd/cellstone/internal/cli` | no |
-| [1525](1525-an-update-started-the-old-version-again.md) | review-1525 | fixed | In a test, a service was scaled to zero and a corrected file with `count: 3` was run, and two of the three tasks started with the version that had been shut down. | `TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion` in `internal/jobs/scheduler/engine` | no |
-| [1530](1530-a-node-that-had-joined-a-silent-cell-was-called-unknown.md) | review-1530 | fixed | In a test, `node remove` exited 1 with `unknown_node` for a node of a silent cell, because the asked node's list of that cell was from before the node joined. | `TestANodeIsNotCalledUnknownOnAnOldListOfASilentCell` in `cmd/cellstone/internal/cli` | no |
-| [1571](1571-leaders-moved-while-every-disk-was-slow.md) | review-1571 | fixed | While every sync took over a second, leaders handed over at the start and the end of each burst of writes, and their ranges served nothing for seconds. | `TestStoryLeadersStayThroughPausesWhileEveryDiskIsSlow` in `internal/lab/sim` | no |
-| [1580](1580-a-hung-leader-stayed-for-over-two-seconds.md) | review-1580 | fixed | If both followers had lately had a sync of nearly a second, a leader whose disk hung stalled its range for 2.7 s. P17 allows 2 s. | `TestStoryALeaderWhoseDiskHangsYieldsInTimeAfterItsFollowersHadASlowSync` in `internal/lab/sim` | no |
-| [1590](1590-a-false-delete-before-a-standby-was-checked.md) | review-1590 | fixed | In the simulation, a salvage with `--allow-uncertain` listed among its `writes` the delete of a key that a restored home had just written. | `TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked` in `internal/lab/sim` | no |
-| [1601](1601-a-replaced-standby-listed-writes-that-were-kept.md) | review-1601 | fixed | A silent standby was replaced, and its home was failed over just afterwards. A salvage of that standby then listed writes that the new home had, in a list marked `uncertain`. | `TestStoryAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` in `internal/lab/sim` | yes |
-| [1700](1700-copies-of-a-trusted-former-voter-outvoted-it.md) | review-1700 | fixed | In the simulation, a trusted former voter of a range of five refilled three empty nodes. They elected one of themselves, and an acknowledged write that only the former voter's log had was lost. | `TestStoryCopiesOfATrustedFormerVoterDoNotOutvoteIt` in `internal/lab/sim` | yes |
-| [1701](1701-status-advised-a-drain-that-could-not-end.md) | review-1701 | fixed | After two missed splits and the loss of most disks of a range of five, two trusted ranges never got a leader, because status kept naming nodes whose drains could not end. | `TestStoryStatusAdvisesADrainThatCanEnd` in `internal/lab/sim` | yes |
-| [1702](1702-no-trust-reached-a-leader-that-missed-a-split.md) | review-1702 | fixed | After a power cut in the middle of a trust, a range that had missed a split elected a leader and never served. Further trusts changed nothing. | `TestStoryATrustReachesALeaderThatMissedASplit` in `internal/lab/sim` | yes |
-| [1720](1720-two-trusted-copies-outvote-their-source.md) | review-1720 | fixed | A range lost all its disks but one, which had missed some moves. After every node had been trusted a few times, the range went on without an acknowledged write that the survivor had. | `TestStoryTwoTrustedCopiesOfASurvivorKeepTheWriteThatIsOnlyInItsLog` in `internal/lab/sim` | yes |
-| [1721](1721-a-middle-part-gets-no-leader-after-two-missed-splits.md) | review-1721 | fixed | A node missed two splits, and the middle part lost its other disks. That part never got a leader, and status went on advising a trust that did not help. | `TestStoryAPartGoesOnFromAReplicaThatLearnedOfItLateAndMissedItsSplit` in `internal/lab/sim` | yes |
-| [1740](1740-a-restore-that-was-undone-freed-an-old-standby.md) | review-1740 | fixed | In the simulation, a home was restored, its silent standby was replaced, the restore was undone, and the home was failed over. A write that had waited for the old standby was then at no home and in no salvage. | `TestStoryAReplacedStandbyIsKeptThoughARestoreOfItsHomeIsUndone` in `internal/lab/sim` | no |
-| [1741](1741-a-late-report-freed-a-standby.md) | review-1741 | fixed | In the simulation, a standby's report arrived 25 s late, after its home had been restored. The directory dropped that standby without keeping it, and a write that had waited for it was lost. | `TestStoryAStandbyIsKeptThoughALateReportSaysThatItFollowsItsRestoredHome` in `internal/lab/sim` | yes |
-| [1742](1742-a-table-got-old-range-ids-before-a-trust-was-recorded.md) | review-1742 | fixed | A table, or a span's copy, that was laid out between a trust of the metadata range and the record of that trust got the range IDs of a table that the trust had lost. | `TestATableThatIsCreatedBeforeATrustIsRecordedGetsNoOldID` in `internal/control/controller` | no |
-| [1760](1760-closed-http2-connections-keep-their-memory.md) | review-1760 | fixed | A caller with no token could make a node hold 22 to 36 KiB for each HTTP/2 connection that it had opened and closed, for up to two minutes and with no limit on the sum. | `TestAnHTTP2ConnectionThatIsClosedDuringARequestLeavesNothingBehind` and `TestHTTP2RequestsThatAreResetAtOnceLeaveNothingBehind` in `internal/server/node` | no |
-| [1780](1780-a-range-of-jobs-without-a-majority-stops-its-tasks.md) | review-1780 | partly fixed | In a simulated cell of ten storage nodes, three died that held most of a job's range of `(jobs)`. The metadata range kept its majority, yet the job's tasks were killed on healthy machines, and ran nowhere. | `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim`, and `TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow` in `internal/control/controller`, which is marked as expected to fail | no |
-| [1821](1821-a-healthy-node-was-stopped-for-a-learner.md) | review-1821 | fixed | A node had just become a learner of a range when that range lost all its current disks. After `node trust` on other nodes, the healthy node exited, and said to empty its whole data folder. | `TestANodeIsNotStoppedForALearnerThatATrustGaveUp` and `TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn` in `internal/control/controller`, and `TestStoryALearnerThatATrustGaveUpIsDiscardedAndItsNodeRunsOn` | no |
-| [1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md) | review-1860 | fixed | One of three nodes lost 10% of its packets, and another was killed. Ranges then took no write for up to 2.7 s, and P17 allows 300 ms. No write was lost. | `TestALossyLinkHoldsUpNoFrameForLong` in `internal/replication/transport` | no |
-| [1861](1861-a-trusted-learner-was-never-erased.md) | review-1861 | fixed | A node had a learner that its range had left, and was trusted before it heard so. It kept that copy for good. | `TestStoryATrustedLearnerThatItsRangeHasLeftIsErased` | no |
-| [1892](1892-a-restart-lost-what-a-replaced-standby-was-sent.md) | review-1892 | fixed | A silent standby was replaced, and its home elected a new leader just afterwards. The directory then said that the home had lost writes, which it had not, and a salvage listed them in a list marked `uncertain`. | `TestStoryAReplacedStandbyIsFreedThoughItsHomeRestartsBeforeItReports` in `internal/lab/sim` | yes |
-| [1893](1893-an-overloaded-cell-completes-too-little.md) | review-1893 | partly fixed | A cell that was offered five times its capacity completed as little as 54% of that capacity, where the target is 85%. | `TestAFloodedNodeCompletesWhatItCouldBeforeAlthoughEveryRoundIsLate` in `internal/replication/admission` shows what is fixed; `TestACellOfferedFiveTimesItsCapacityCompletesMostOfThatCapacity` in `internal/lab/drill` is still marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
-| [1900](1900-a-late-report-freed-the-standby-of-a-silent-home.md) | review-1900 | fixed | In the simulation, a standby's late report arrived while the directory had no word from its restored home. The standby was dropped without being kept, and a write that had waited for it was lost. | `TestStoryAStandbyIsKeptThoughALateReportComesWhileItsHomeIsSilent` in `internal/lab/sim` | no |
-| [1901](1901-a-standby-missed-a-restore-that-was-undone.md) | review-1901 | fixed | In the simulation, a home was restored with its clocks set back, and the restore was later undone. Its standby noticed nothing, and a write that had waited for it was in no salvage and was lost. | `TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack` in `internal/lab/sim` | no |
-| [1902](1902-a-silent-standby-was-never-replaced-after-a-trust.md) | review-1902 | fixed | In the simulation, a home was trusted while its clocks were an hour ahead, and they were then put right. When its standby failed, that was not replaced in two minutes, though its successor was complete. | `TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead` in `internal/lab/sim` | no |
-| [1920](1920-a-call-on-an-idle-connection-failed.md) | review-1920 | fixed | A call that reached an idle HTTP/2 connection over 5 s after its `GOAWAY` failed with an unknown outcome, though the node never saw it. Clients used to send such a call again by themselves. | `TestAnIdleHTTP2CallerIsToldWhichOfItsCallsWasTheLastToBeServed` and `TestTheLastStreamIsKnownHoweverTheFramesAreCut` in `internal/server/node` | no |
-| [1921](1921-a-json-call-was-applied-and-not-answered.md) | review-1921 | fixed | The node could close an idle HTTP/1 connection just after reading a request from it, and then apply that request. Clients such as curl send a request again when a reused connection closes without a reply. | `TestAnHTTP1RequestThatIsReadAsItsConnectionIsDismissedIsAnswered` in `internal/server/node` | no |
-| [1940](1940-a-lost-task-kept-returning-to-a-node-that-could-not-start-it.md) | review-1940 | fixed | In the scheduler's test world, a lost task got a remote lease on a node that starts nothing. It had not run after three minutes, although the node next to that one was idle. | `TestALostTaskLeavesAHostsNodeThatStartsNothing` in `internal/jobs/scheduler`, and `TestARemoteLeaseThatNeverReachesItsNodeRunsOutThoughItsTaskHasFiles` in `internal/jobs/scheduler/engine` | no |
-| [1960](1960-a-former-voter-erased-the-last-copy-of-the-metadata-range.md) | review-1960 | fixed | The metadata range left a stopped node and then lost all its current disks. That node started, heard from another former member that it had left, and erased the only copy of the cell's map before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfTheMetadataRange` in `internal/lab/sim` | no |
-| [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) | review-1961 | fixed | A node was cut off in the last step of a move, when it had gone from voter to learner. The range then lost all three of its disks. The node heard that it had left, and erased the only copy. | `TestStoryAFormerLearnerKeepsTheLastCopyOfARange` in `internal/lab/sim` | no |
-| [1980](1980-a-range-went-back-before-a-move-without-an-epoch.md) | review-1980 | fixed | After a trust, a range elected a leader among the voters that it had before a move, and started no trust epoch. It served, but was never repaired, and status gave no remedy. | `TestStoryALeaderThatMissedAMoveServesOnlyInANewEpoch` in `internal/lab/sim` | yes |
-| [2040](2040-status-was-silent-about-a-range-restored-to-before-a-move.md) | review-2040 | fixed | All the disks of a range went back to before a move that had only added a learner, or had been called off, and the map did not. The range refused every request for good, and status showed no problem, or only a move. | `TestStoryStatusNamesTheLeaderOfARangeThatIsRestoredToBeforeAMove` in `internal/lab/sim`, and `TestStatusAdvisesNoTrustOfALeaderThatMayHaveTheMoveInItsLog` in `internal/control/controller` | no |
-| [2060](2060-a-drain-waits-across-a-long-link.md) | review-2060 | fixed | With a round trip of 0.8 s between a home and its next standby, and little load, the drain of the old standby's cell ended only by chance. | `TestStoryAStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
-| [2061](2061-a-busy-stream-lags-on-a-long-link.md) | review-2061 | fixed | With a round trip of 0.8 s and a few hundred KB/s of writes, a stream stayed 3 to 10 s behind on a wide link. The drain of the old standby's cell did not end, and the drill failed with `no_progress`. | `TestStoryABusyStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
-| [2080](2080-a-restored-directory-brought-back-a-former-standby.md) | review-2080 | fixed | A directory was restored to before it had dropped a standby of jobs, and began a failover of the home, which was then called off. The stream reported that the home had lost data. The span moved to the stale standby, and accepted jobs were lost. | `TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced` in `internal/lab/sim` | yes |
-| [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) | review-2100 | fixed | A restored directory named a standby that the home had dropped, and revised the span three times before the home heard of it. The span of jobs moved to the stale standby, and an accepted job was lost. | `TestStoryAHomeThatMissesRevisionsLosesNoJobToAFormerStandby`, `TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby`, `TestStoryAHomeThatHasDroppedManyFollowersLosesNoJobToAFormerStandby` and `TestStoryAHomeThatHasReplacedManyStandbysLosesNoJobToAFormerOne` in `internal/lab/sim`, and `TestAFormerFollowerThatReturnsIsStaleAndNotAhead` in `internal/storage/eval` | no |
-| [2101](2101-a-restored-home-took-its-standby-for-a-former-one.md) | review-2101 | fixed | A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost. | `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` and `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyStandbys` in `internal/lab/sim`, and `TestAFollowerFromAfterTheHomesRoleIsNeverTakenForAFormerOne` in `internal/storage/eval` | no |
-| [2200](2200-a-restored-directory-brought-back-other-former-followers.md) | review-2200 | fixed | A span of jobs replaced its standby and then moved, and a restored directory made its old home the home again. The span then moved to the stale standby, and an accepted job was lost. An incoming copy that returned in the same way was reported as having writes that its home had lost. | `TestStoryAHomeOfAnEarlierEpochLosesNoJobToAFormerStandby` and `TestStoryAnIncomingCopyThatWasGivenUpReturnsWithARestoredDirectory` in `internal/lab/sim` | no |
-| [2220](2220-a-false-delete-after-a-restore-was-undone.md) | review-2220 | fixed | In the simulation, a home was restored, its standby followed it, and the restore was undone. The salvage listed a key as deleted that only the returning disks had ever had. | `TestStoryASalvageListsNoDeleteOfAKeyThatTheStandbySkippedDuringARestore` in `internal/lab/sim` | no |
-| [2221](2221-a-final-figure-from-another-history.md) | review-2221 | fixed | In the simulation, a home was restored with its clocks set back, its silent standby was replaced, the home was failed over, and the restore was undone. A write that the old standby had was then at no home and in no salvage. | `TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccessor` in `internal/lab/sim` | no |
-| [2260](2260-the-stampede-took-a-dropped-write-for-a-lost-one.md) | review-2260 | fixed | `TestAStampedePasses` failed with `crowd_stock_not_conserved`, for a write that a failover was allowed to drop. The fault was the drill's. | `TestOnlyAFailoverOfItsSpanExcusesANeighborsMissingWrite` in `internal/lab/drill` | no |
-| [2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md) | review-2320 | open | In the scheduler's test world, a lost task did not run again although a cell had room for it, because a round trip to that cell took 4 s. That is fixed up to a round trip of 5 s, and remains beyond it. | `TestALostTaskRunsInAnyCellThatAMessageReachesInTime` in `internal/jobs/scheduler` shows what remains. `TestALostTaskRunsInACellThatTakesUpToFiveSecondsToAnswerWhateverItsStandbyDoes` there, and `TestStoryLostTasksRunInACellThatTakesFourSecondsToAnswer` in `internal/lab/sim`, cover the fix. | no |
-| [2360](2360-a-refilled-replica-caught-up-only-in-memory.md) | review-2360 | fixed | A replica on a new, hung disk reported that it had rejoined. It then crashed, a second disk of the range was lost, and the range waited for `node trust`, though its third replica had every write. | `TestStoryARefilledReplicaThatHasCaughtUpStaysSoAfterAPowerCut` in `internal/lab/sim` | yes, by `TestJobSeeds` with seed 559988768754 at `73966f1` |
-| [2361](2361-a-learner-was-dropped-while-its-snapshot-was-installed.md) | review-2361 | fixed | A move was called off while the learner's node installed its snapshot. In a quiet cell, the node then kept that replica and its data for good. | `TestStoryAMoveIsCalledOffWhileItsSnapshotIsInstalled` in `internal/lab/sim` | yes, by `TestSeeds` with seed 559988773545 at `73966f1` |
-| [2362](2362-an-old-home-that-never-pulled-was-freed.md) | review-2362 | fixed | A span moved, and its new home at once went back to older disks. The old home, now the standby, was replaced before any of its pulls was answered, and was freed. Orders and jobs from before the move were lost, and no salvage listed them. | `TestStoryAnOldHomeThatNeverPulledKeepsWhatTheNewHomeHasLost` and `TestStoryAJobOutlivesARestoreOfANewHomeThatTheOldOneNeverPulledFrom` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 2241039 at `73966f1` |
-| [2363](2363-a-watermark-passed-a-write-after-a-receiver-restarted.md) | review-2363 | fixed | Just after a stream's receiver had restarted, remote reads stated a watermark, and lacked acknowledged writes up to it. The stream's cut-off in status was too late by the same few microseconds. | `TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting` in `internal/multicell/stream` | no |
-| [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md) | review-2364 | fixed | A standby was restored to disks from the middle of its backfill, and was then promoted. An old order that it had not yet copied was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToTheMiddleOfItsBackfill` in `internal/lab/sim` | no |
-| [2366](2366-a-split-hid-a-gap-from-a-failover.md) | review-2366 | fixed | A span split, a range of its standby then went back, and the home was failed over. A write that had waited for the standby was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsWhatAGapLacksFromBeforeItsSpanSplit` in `internal/lab/sim` | no |
-| [2380](2380-a-restored-home-accepted-jobs-alone.md) | review-2380 | fixed | A home was restored to disks from a time when its spans of jobs had no standby, and was cut off. It accepted jobs. When it was reconnected, the spans moved to their later standbys, and those jobs were silently lost. | `TestStoryAHomeRestoredToWhenItHadNoStandbyLosesNoChangeToJobs` and `TestStoryAHomeRestoredBesideAFormerStandbyLosesNoJob` in `internal/lab/sim`, and `verified_test.go` in `internal/multicell/spanmanager` | no |
-| [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) | review-2381 | fixed | A restored home reached only its former standby, which had been cut off and replaced. The replacement was in a cell that the restored map called failed. The home accepted a job, which was dropped when the span moved to the replacement. | `TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob` and the later stories of `restoredalone_test.go` in `internal/lab/sim`, and `replay_test.go` in `internal/jobs/scheduler/engine` | no |
-| [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md) | review-2382 | fixed | A home was restored to a time when a table's span had no standby. The span had since moved, or been failed over. The home acknowledged writes while it was cut off, and they were neither kept nor listed. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistories` in `internal/lab/sim` | no |
-| [2383](2383-two-methods-had-one-name.md) | review-2383 | fixed | A home that was cut off from the directory and from a span's standby stopped serving that span, although it could reach the directory by way of a third cell. | `TestStoryAHomeWithASchedulerRenewsItsLeasesByWayOfAThirdCell` in `internal/lab/sim` | no |
-| [2400](2400-a-learner-from-before-a-restore-erases-later-writes.md) | review-2400 | fixed | Every disk of a cell but a learner's was restored, and a range took five writes. When the learner returned, status advised trusting it, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite` in `internal/lab/sim` | no |
-| [2401](2401-healthy-voters-wait-for-a-learner-that-cannot-win.md) | review-2401 | fixed | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. The two other voters had lost nothing, but elected no leader in 40 s. | `TestStoryVotersDoNotWaitForALearnerThatCannotWin` in `internal/lab/sim` | no |
-| [2420](2420-an-abandoned-failover-undid-a-move.md) | review-2420 | fixed | A restored directory fenced a span that had moved since the backup, and the failover was never finished. The span went back to its old home all the same. If that had freed its copy, the span never served again, and an accepted job was out of reach. | `TestStoryAnAbandonedFailoverDoesNotGiveASpanBackToAFreedCopy`, `TestStoryAnAbandonedFailoverDoesNotUndoAMove` and `TestStoryAFailoverIsCalledOffByNewsOfAMoveThatComesAfterItsFence` in `internal/lab/sim` | no |
-| [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) | review-2421 | fixed | An operator vouched for a live cell, and a restored directory overruled a span's move away from it. That cell had freed its copy, so the span did not serve again. | `TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy` and `TestStoryATableKeepsItsWritesThoughAnOperatorOverrulesItsMoveFromAFreedCopy` in `internal/lab/sim` | no |
-| [2422](2422-an-overruled-epoch-returned-with-a-former-standby.md) | review-2422 | fixed | In a test of one range, a restored directory took a span back an epoch, and a second one took it forward again. The range took that epoch's stale standby to be ahead. A span of jobs moves to such a standby. | `TestAFormerFollowerIsRememberedWhenItsEpochReturns` in `internal/storage/eval` | no |
-| [2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md) | review-2440 | fixed | In the scheduler's test world, with the standby ten minutes behind, the home's scheduler died 18 s after a task's machine. The task had not run again 90 s after the fault, although two cells had room. | `TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind` and the others of `unsent_test.go` in `internal/jobs/scheduler`, and `TestStoryLostTasksRunAgainThoughTheirSchedulerDiesWhileItWaitsForTheStandby` in `internal/lab/sim` | yes |
-| [2441](2441-filter-files-could-use-the-space-for-writes.md) | review-2441 | fixed | A store wrote Bloom filters to a disk that was too low for clients' writes, and after splits it had more such files open than its limit. | `TestAFilterFileLeavesTheSpaceThatClientsNeed` and `TestSplitsDoNotTakeFilterFilesPastTheirLimit` in `internal/storage/store` | no |
-| [2460](2460-spare-connections-could-take-every-descriptor.md) | review-2460 | fixed | A sender with 29 peers and a lossy link held 357 connections to them at once. Nothing but the number of peers bounded that. | `TestSpareConnectionsToAllPeersTogetherAreBounded` in `internal/replication/transport` | no |
-| [2480](2480-a-report-from-before-a-trust-freed-a-standby.md) | review-2480 | fixed | In the simulation, one range of a home went back just as its standby was being replaced. The directory went by the home's report from before that, and freed the standby with the only copy of a write that had waited for it. | `TestStoryAStandbyIsNotReplacedByAReportFromBeforeItsHomeWentBack` in `internal/lab/sim` | no |
-| [2500](2500-a-backfill-was-too-patient-on-a-long-link.md) | review-2500 | fixed | With a round trip of 0.8 s and busy cells, a backfill had not ended after two minutes, so the drill of [2061](2061-a-busy-stream-lags-on-a-long-link.md) still failed with `no_progress`. | `TestABackfillAcrossALongLinkOvertakesItsSpansWritesAsSoonAsOnAShortOne` in `internal/multicell/stream` | no |
-| [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md) | review-2501 | partly fixed | A link with a round trip of 0.9 to 1.2 s carried 1.5 to 2 MB/s each way, and then narrowed to 2 Mbit/s. A home that was also cut off from the directory refused writes with `no_lease`. | `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim`. `TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow` is marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
-| [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) | review-2520 | fixed by [3000](3000-what-has-lost-its-memory-waits.md) | A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes` and `TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover` in `internal/lab/sim` | no |
-| [2521](2521-a-good-standby-is-taken-for-a-restored-home.md) | review-2521 | fixed by [3070](3070-a-home-that-is-behind-stays-closed.md) | An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed. | `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim`, and for what is left, `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, which is expected to fail | no |
-| [2522](2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md) | review-2522 | fixed | A span moved, and its old home, now the standby, was restored to before the move and then promoted. An order from before the move, which had waited for its standby, was neither at the new home nor listed by a salvage, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThatARestoredHeirLacks` and `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToBeforeItsBackfill` in `internal/lab/sim` | no |
-| [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) | review-2540 | fixed | Every disk of a cell but a learner's was restored, the clocks went back a minute, and a range took five writes. Status advised trusting the learner, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack` in `internal/lab/sim` | no |
-| [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md) | review-2541 | fixed | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. One of the two other voters had been cut off for that leader's term, and they elected no leader in 40 s. | `TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner` in `internal/lab/sim` | no |
-| [2560](2560-a-cell-lifted-a-fence.md) | review-2560 | fixed | In the simulation, a third cell told a fenced standby of a record that a restored directory had forgotten. The standby renewed its home's lease again, and was promoted all the same. The span had two homes until that lease ended. | `TestStoryAFenceHoldsThoughACellThatWasHeardRegainsALaterRecord` in `internal/lab/sim`, and `TestOnlyTheDirectoryLiftsAFenceWithARecordOfAnEarlierEra` in `internal/model/fleet` | no |
-| [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) | review-2600 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A restored home accepted a job beside a former standby. The job was lost when that home was destroyed before it reached the directory. It was also lost when the directory had been restored too, and the real standby returned after more than 5 minutes. | `TestStoryAJobOutlivesTheStaleHomeThatAcceptedIt` and `TestStoryAHomeRestoredWithTheDirectoryLosesNoJobToAStandbyThatReturnsLate` in `internal/lab/sim` | no |
-| [2620](2620-a-failover-after-a-restored-home-learned-of-its-standby.md) | review-2620 | fixed | A home was restored to a time when a span had no standby, and acknowledged a put and a delete. It then learned of the standby that the span had gained since, and was failed over to it. Both writes were lost, and the salvage listed nothing. | `TestStoryASalvageListsWhatARestoredHomeWroteBeforeItLearnedOfItsStandby` in `internal/lab/sim` | no |
-| [2621](2621-a-cut-off-from-a-lost-history.md) | review-2621 | fixed | A home was restored, and its clocks went back with its disks. It acknowledged a put and a delete, and was failed over. Both writes were lost, and the salvage listed neither. | `TestStoryASalvageListsWhatARestoredHomeWroteWithItsClocksBehindTheCutoff` in `internal/lab/sim` | no |
-| [2622](2622-a-restored-directory-confirmed-a-restored-home.md) | review-2622 | fixed | A home and the directory were both restored to a time when a span had no standby, while its new home was cut off. The restored home acknowledged a delete, which was neither kept nor listed. | `TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory` in `internal/lab/sim` | no |
-| [2623](2623-the-lag-left-out-a-replaced-standby.md) | review-2623 | fixed | In the simulation, a standby that had just been replaced was reported as ready, with a lag that was too short by some milliseconds. | `TestStoryACopyThatIsGivenUpIsNotReportedAsUpToDate` in `internal/lab/sim`, and `TestADeskSpeaksForNoCopyThatHasStoppedFollowing` in `internal/multicell/stream` | no |
-| [2640](2640-a-restore-to-before-the-oldest-name-that-a-learner-has.md) | review-2640 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | 258 leaders wrote in a range. Every disk of the cell but a learner's was then restored to before them, the clocks went back too, and the range took five writes. A trust of the learner erased those writes. | `TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLeaders` in `internal/lab/sim` | no |
-| [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md) | review-2641 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | All three voters of a range lost power when only a learner had stored the last entry. The learner's disk hung, and its node was trusted needlessly. The voters restarted, one stopped again, and the other two elected no leader in 40 s. | `TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner` in `internal/lab/sim` | no |
-| [2660](2660-a-standby-was-freed-before-its-successor-had-caught-up.md) | review-2660 | fixed | In the simulation, a drain replaced a standby by a copy that was a little behind it, and the home then went back. A write and a delete that had not waited, and that the old standby had copied, were lost, and no salvage listed them. | `TestStoryAReplacedStandbyKeepsWhatItsSuccessorLacksIfTheHomeGoesBack` in `internal/lab/sim` | no |
-| [2700](2700-a-new-scheduler-waits-to-repeat-a-delivery.md) | review-2700 | open | In the scheduler's test world, a lost task was sent to a cell that had just been cut off. The home's standby then fell ten minutes behind, the home's scheduler died, and the cut healed. The task had not run again 30 s after the fault. | `TestALostTaskWhoseDeliveryFailedIsSentAgainByTheNextScheduler` in `internal/jobs/scheduler` | no |
-| [2741](2741-a-restart-beside-a-lagging-full-disk-stops-reads.md) | review-2741 | fixed | One disk of three filled, and its node fell behind. The other two filled, and one of their nodes restarted. The cell then answered no read until space was freed. | `TestStoryADepletedDiskTakesNoLongBacklogWhileAPeerRestarts` in `internal/lab/sim` | no |
-| [2742](2742-a-restored-home-beside-a-former-standby-loses-writes.md) | review-2742 | fixed | A span's standby was cut off and replaced, and the span then moved. Its old home was restored to before all that, and got leases from the former standby. The writes that it acknowledged were deleted when it was reconnected, and no salvage listed them. | `TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatHasMoved` and `TestStoryAHomeRestoredBesideAFormerStandbyListsItsWritesToASpanThatWasFailedOver` in `internal/lab/sim` | no |
-| [2743](2743-a-failed-home-beside-its-restored-heir-loses-jobs.md) | review-2743 | fixed | A home was cut off and failed over. Its heir was restored to when it was still the standby, and reached only that home. The home accepted jobs, which were lost when the two were reconnected to the fleet. | `TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob` in `internal/lab/sim` | no |
-| [2744](2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md) | review-2744 | fixed | A node was stopped on purpose while a client with a deep pipeline was still sending. The node exited after 2 s, where `docs/redis.md` promises 10 s, and the client lost the replies to commands that had taken effect. | `TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies` in `internal/server/node` | no |
-| [2751](2751-a-node-that-starts-behind-leaves-a-write-in-doubt.md) | review-2751 | open | A node restarted with its clock a year behind. A Redis write that it took in its first second ended as unknown, with `request_id_too_old`. No data was lost, and no answer was wrong. | `TestANodeWithoutTheCellTimeLeavesNoWriteInDoubtForItsDate`, in `internal/server/redis` | no |
-| [2800](2800-a-replayed-job-ran-beside-its-first-tasks.md) | review-2800 | fixed | A restored home accepted a job, and passed some of its tasks to its former standby. About 6 s after both were reconnected, the replay started one of those tasks at the real home, while its first instance was still stopping. That breaks P11. | `TestStoryAReplayedJobTakesOverTheTasksThatWerePassedOn` in `internal/lab/sim` | no |
-| [2801](2801-provisional-requests-pile-up.md) | review-2801 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number. | `TestProvisionalRequestsForOneJobDoNotPileUp` in `internal/jobs/scheduler`, and `TestAPileOfProvisionalRequestsIsReadInParts` for the part that is fixed | no |
-| [2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md) | review-2802 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A provisional job's tasks were spread over three cells, and its own job shard then went to a copy that had never had it. The replay started a task that was still running in another cell. That breaks P11. | `TestAReplayedJobWaitsForItsFirstTasksInShardsThatHaveNotMoved` in `internal/jobs/scheduler` | no |
-| [2820](2820-a-standbys-range-goes-back-to-being-a-home.md) | review-2820 | fixed | A span moved, and its old home became its standby. The three nodes that had that copy were restored to a time when the span had no standby. Its ranges acknowledged writes for 5 s. The copy was then replaced, and no salvage listed them. | `TestStoryAStandbysRangeThatGoesBackToBeingAHomeLosesNoOrder` and `TestStoryAStandbyWhoseRangeWentBackToBeingAHomeIsKeptThoughItsCellRestarts` in `internal/lab/sim` | no |
-| [2821](2821-freed-copies-that-are-not-detected.md) | review-2821 | fixed by [3090](3090-whom-a-cold-directory-waits-for.md) | An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever. | the four marked stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK` | no |
-| [2840](2840-old-disks-with-a-leader-pass-over-a-stalled-learner.md) | review-2840 | fixed | All three voters of a range went back to old disks and elected a leader. A learner that had five later writes was trusted while its disk stalled for seconds. The voters went on without it, and those writes were lost. | `TestStoryOldDisksThatHaveALeaderWaitForALearnerWhoseDiskStalls` in `internal/lab/sim` | no |
-| [2841](2841-voters-wait-for-a-hung-learner-that-applied-nothing-of-its-last-term.md) | review-2841 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | A leader stopped just after its election, while one voter was cut off. A learner had that leader's first entry. Its disk hung, and its node was trusted needlessly. The two voters that were left elected no leader in 40 s. | `TestStoryVotersDoNotWaitForAHungLearnerThatAppliedNothingOfItsLastTerm` in `internal/lab/sim` | no |
-| [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md) | review-2842 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | All three voters of a range went back to old disks, which had a write that the range had since dropped. A learner had five later writes. Status did not name it, and the trust that it advised gave those writes up. | `TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner` and `TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone` in `internal/lab/sim` | no |
-| [2860](2860-a-home-that-went-back-believed-an-unsent-mark.md) | review-2860 | fixed | In the simulation, an operator trusted a replica that had been cut off while some lost tasks waited to be passed on. They had since started in another cell. The home took them back, and ran them a second time. | `TestStoryATrustedReplicaTakesBackNoTaskThatHasSinceRunElsewhere` in `internal/lab/sim`, and `TestANodeThatOutlivesARestoreDoesNotVouchForAnUnsentMark` in `internal/jobs/scheduler` | no |
-| [2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md) | review-2861 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | In the simulation, a cell passed three lost tasks to other cells. It was then restored from earlier disks, with its standby out of reach, and started the tasks again while they still ran there. | `TestStoryAHomeRestoredToBeforeItPassedTasksOnDoesNotRunThemToo` in `internal/lab/sim` | no |
-| [2862](2862-a-restored-home-forgets-a-remote-lease.md) | review-2862 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | In the simulation, a cell ran three lost tasks on remote leases, and was restored from disks that lacked those leases. A task started again 5 s after the restore, while its remote lease still ran. | `TestStoryARestoredHomeStartsNoTaskThatStillRunsOnARemoteLease` in `internal/lab/sim` | no |
-| [2863](2863-a-relay-brought-a-lease-to-a-failed-home.md) | review-2863 | fixed | In the simulation, a home was cut off and failed over, and its heir was restored to before that. The two reached only a third cell, which knew of the failover and still relayed a lease. The old home answered a read. | `TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredHeir` in `internal/lab/sim` | no |
-| [2900](2900-a-trusted-node-kept-a-stale-confirmation.md) | review-2900 | fixed | A node was cut off from its cell while a span had no standby. The span gained one and was failed over, and the cell's other disks were lost. An operator trusted that node, and it acknowledged a delete that was neither kept nor listed. | `TestStoryASalvageListsTheDeletesOfAHomeTrustedBackToWhenItHadNoStandby` in `internal/lab/sim` | no |
-| [2901](2901-two-more-copies-that-were-freed-too-soon.md) | review-2901 | fixed | In the simulation, a write that had not waited reached a standby, which was then replaced. The home went back, and no salvage listed the write. Either that standby had a gap elsewhere, or its successor had stalled. | `TestStoryAWriteThatReachedAStandbyWithAGapSurvivesItsReplacement` and `TestStoryAWriteThatReachedAReplacedStandbyIsKeptByTheCopyThatOvertookItsSuccessor` in `internal/lab/sim` | no |
-| [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md) | review-2902 | fixed by [3070](3070-a-home-that-is-behind-stays-closed.md) | In the simulation, a home was failed over while its new standby lacked a write that the replaced one had. The home returned, and the replaced standby was freed. The home was then restored before it had been salvaged, and no salvage listed the write. | `TestStoryAWriteThatReachedAReplacedStandbySurvivesARestoreOfItsFailedOverHome` in `internal/lab/sim` | no |
-| [2903](2903-a-failover-erased-a-final-figure.md) | review-2903 | fixed | In the simulation, a standby was replaced, another backfill began, and the home was failed over. No cell went back. But the directory said that the home had lost writes, and the old standby's salvage listed writes that the new home had. | `TestARetiredHomeKeepsTheFinalFigureThatIsStillAwaited` in `internal/storage/eval` | yes |
-| [2920](2920-both-ends-of-a-move-are-restored.md) | review-2920 | fixed by [3000](3000-what-has-lost-its-memory-waits.md) | A span moved to its standby, and both cells were then restored to before the move. The old home got leases from the other, and acknowledged writes. Those that had not been copied when the cells learned of the move were lost, and no salvage listed them. | `TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites` in `internal/lab/sim`, and for what is left, `TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts`, which is expected to fail | no |
-| [2921](2921-a-stale-cell-hides-a-restore.md) | review-2921 | fixed | A restored home acknowledged writes beside a former standby. It then heard from a cell that had been cut off before the span moved, and only later of the move. The writes were deleted, and no salvage listed them. | `TestStoryARestoredHomeThatFirstHearsFromAStaleCellListsItsWrites` in `internal/lab/sim` | no |
-| [2922](2922-a-copy-that-was-set-aside-is-promoted.md) | review-2922 | fixed | A span moved, and its old home became the standby. During a failover of the new home, that standby was restored to when it was the home and had another standby. It was promoted. An order from before the move was neither at the new home nor listed, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirHadSetItsCopyAside` in `internal/lab/sim` | no |
+## Jobs
 
-These entries are about the tests and the costs.
+- [200](200-a-job-and-its-home.md), [201](201-thirty-seconds.md) A job has a home, and a lost task runs again within 30 s.
+- [220](220-killing-a-whole-task.md), [221](221-starting-at-most-once.md) Supervisors kill a whole task, and a lease starts at most once.
+- [230](230-fencing-a-frozen-task.md) Permits keep a frozen task from writing.
+- [3110](3110-a-job-shard-waits-after-a-cold-start.md) Jobs wait after a cold start.
+- [231](231-loans-as-shares.md) A loan gives each cell a share.
+- [6600](6600-preemption.md), [6601](6601-teams.md), [6750](6750-a-quota-holds-across-a-cut.md) Preemption, and quotas that hold across a cut.
+- [4230](4230-images-and-secrets.md) Images and secrets.
 
-| Entry | Subject |
-| --- | --- |
-| [850](850-tests-that-passed-by-luck.md) | Tests that passed by the luck of their seeds |
-| [853](853-what-the-fixes-for-lost-data-cost.md) | What the fixes for lost data cost in steady operation |
-| [1210](1210-a-check-of-the-promises-after-the-second-fixes.md) | A check of the promises after the second set of fixes |
-| [1250](1250-what-the-fixes-for-answers-and-outages-cost.md) | What the fixes for wrong answers, security and outages cost in steady operation |
-| [1529](1529-a-search-of-the-leads-that-were-left.md) | A search of the leads that earlier reviews left |
-| [1550](1550-a-check-of-the-promises-after-the-third-fixes.md) | A check of the promises after the third set of fixes |
-| [1570](1570-the-first-reproductions-were-run-again.md) | The first reproductions were run again |
-| [1600](1600-what-all-the-fixes-cost-at-the-top-rate.md) | What all the fixes cost at the top rate, and at a kill or a pause |
-| [1820](1820-a-check-of-the-promises-after-the-fourth-fixes.md) | The checks of the promises before, during and after the fourth set of fixes |
-| [1840](1840-soak-tests-of-earlier-commits.md) | Soak tests of earlier commits |
-| [1890](1890-large-fleets-and-a-large-store.md) | Large fleets, and a store of ten times the memory |
-| [1891](1891-what-the-fixes-cost-over-a-minute.md) | What the fixes cost, at a rate that is held for a minute |
-| [2340](2340-a-check-of-the-promises-after-the-fifth-fixes.md) | A check of the promises during the fifth set of fixes |
-| [2365](2365-what-the-fifth-fixes-cost.md) | What the fifth set of fixes cost |
-| [2740](2740-a-check-of-the-promises-before-the-sixth-fixes.md) | A check of the promises before the sixth set of fixes |
-| [2750](2750-a-check-of-the-promises-after-the-last-fixes.md) | A check of the promises after the last fixes |
-| [2940](2940-what-all-the-fixes-cost-in-the-end.md) | What all the fixes cost in the end |
+## Security and upgrades
 
-## After the release of `4cc6361b`
+- [400](400-where-the-key-lives.md), [401](401-a-keyring-without-a-quorum.md) Only signers have the authority's key, and tokens need no quorum.
+- [550](550-what-a-tasks-token-may-do.md) A task's token has no more rights than its submitter.
+- [3040](3040-what-a-release-stored-opens-in-every-later-version.md), [4200](4200-rolling-upgrades.md) Stored data always opens, and upgrades roll, fence and activate.
 
-| Entry | Subject |
-| --- | --- |
-| [3000](3000-what-has-lost-its-memory-waits.md) | What has lost its memory waits |
-| [3001](3001-what-a-power-cut-costs.md) | What a power cut costs |
-| [3002](3002-stories-that-demanded-service-from-a-cold-range.md) | Stories that demanded service from a cold range |
-| [3020](3020-only-an-operator-chooses-a-learners-copy.md) | Only an operator chooses a learner's copy |
-| [3021](3021-a-checkpoint-before-a-trust-erases-a-replica.md) | A checkpoint before a trust erases a replica |
-| [3040](3040-what-a-release-stored-opens-in-every-later-version.md) | What a release stored opens in every later version |
-| [3060](3060-one-queue-for-all-tests.md) | One queue for all tests |
-| [3070](3070-a-home-that-is-behind-stays-closed.md) | A home that is behind its standby stays closed |
-| [3071](3071-the-proof-that-frees-a-replaced-standby.md) | The proof that frees a replaced standby |
-| [3090](3090-whom-a-cold-directory-waits-for.md) | Whom a cold directory waits for |
-| [3091](3091-two-cells-store-a-fence-and-a-new-cell.md) | Two cells store a fence, and a new cell |
-| [3092](3092-stories-of-a-restored-directory.md) | The stories that a waiting directory made us replace |
-| [3093](3093-a-model-of-restarts-and-restores.md) | A model of restarts and restores |
-| [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A job shard waits after a cold start |
-| [3111](3111-the-tests-of-jobs-that-were-replaced.md) | The tests of jobs that were replaced |
-| [3112](3112-tasks-in-a-cell-that-is-down.md) | The tasks of a cell that is down were shown as queued |
-| [3130](3130-null-zero-and-absent-in-requests.md) | What a null, a zero or an absent field means in a request |
-| [3131](3131-the-value-of-a-failed-condition.md) | A failed condition reports the value that it found |
-| [3132](3132-a-redis-pipeline-whose-replies-do-not-fit.md) | A Redis pipeline whose replies do not fit |
-| [3133](3133-dating-commands-on-a-full-socket.md) | Fresh counters on a full socket, and long loads of counters |
-| [3134](3134-how-a-crash-ends.md) | How a crash ends, and what the unit restarts |
-| [3135](3135-files-that-were-misread.md) | Job and node files that were misread in silence |
-| [3136](3136-counting-calls-for-a-dead-cell.md) | Counting the calls that fail for a dead cell |
-| [3150](3150-a-whole-cart-in-one-cell.md) | A whole cart in the shopper's own cell |
-| [3151](3151-placing-shards.md) | Placing an inventory's shards |
-| [3170](3170-a-review-of-the-rules-for-restores.md) | A review of the rules for restores |
-| [3175](3175-two-cells-store-an-adoption.md) | Two cells store an adoption |
-| [3180](3180-a-review-of-jobs-and-trusts-after-a-restore.md) | A review of jobs and trusts after a restore |
-| [3190](3190-a-review-of-the-replaced-tests.md) | An independent review of the tests that were replaced |
-| [3200](3200-an-independent-check-of-the-rules-for-restores.md) | An independent check of the rules for restores |
-| [3210](3210-standard-names.md) | Standard names in place of private words |
-| [3220](3220-stories-that-passed-by-luck.md) | Stories that passed by the luck of their seed |
-| [3230](3230-listing-a-whole-table.md) | Listing, exporting and importing a whole table |
-| [3300](3300-paced-rounds.md) | Paced rounds |
-| [3301](3301-the-loop-serves-its-sockets.md) | The event loop serves its sockets |
-| [3302](3302-bystanders-of-a-flood.md) | The bystanders of a flood |
-| [3350](3350-one-range-and-one-leader-for-each-copyset.md) | One range and one leader for each copyset |
-| [3351](3351-copying-a-large-range-in-pieces.md) | Copying a large range in pieces |
-| [3352](3352-ranges-that-merge.md) | Ranges that merge, and why real cells do not yet |
-| [3400](3400-retry-records-in-files.md) | Retry records go in files, and their index stays in Pebble |
-| [3401](3401-filters-that-survive-a-restart.md) | Filters that survive a restart |
-| [3402](3402-what-a-write-costs-the-store.md) | What a write costs the store, and why Pebble is not fed in bulk |
-| [3403](3403-checking-a-large-range-in-pieces.md) | A large range is checked a piece at a time |
-| [3450](3450-a-backfill-by-the-standbys-own-leaders.md) | A backfill by the standby's own leaders |
-| [3451](3451-nodes-of-the-home-watch-quiet-ranges.md) | Nodes of the home watch the quiet ranges |
-| [3452](3452-workers-carry-a-large-span.md) | Workers carry a large span |
-| [3500](3500-leases-wait-for-no-stream-and-no-map.md) | Leases wait for no stream and no map |
-| [3501](3501-the-map-as-changes.md) | The fleet's map is sent and stored as changes |
-| [3502](3502-tables-that-share-ranges.md) | Tables that share ranges |
-| [3503](3503-twenty-seven-real-cells.md) | Twenty-seven real cells: new tables under load, and the cost of idling |
-| [3550](3550-liveness-apart-from-the-controllers-work.md) | Liveness apart from the controller's work |
-| [3551](3551-reports-carry-changes.md) | Reports carry changes |
-| [3552](3552-routes-on-demand.md) | Routes on demand, and a crowd of new clients |
-| [3553](3553-what-a-call-costs-in-each-protocol.md) | What a call costs in each protocol |
-| [3600](3600-carts-in-every-protocol.md) | Carts in every protocol |
-| [3630](3630-an-inventory-in-one-cell.md) | An inventory in a fleet of one cell |
-| [3631](3631-reopening-a-shard-by-itself.md) | Reopening a shard by itself |
-| [3632](3632-a-standing-order-to-fail-over.md) | A standing order to fail over |
-| [3633](3633-a-failover-does-not-wait-twice.md) | A failover does not wait twice for a lease |
-| [3670](3670-checking-and-repairing-an-inventory.md) | Checking and repairing an inventory |
-| [3671](3671-carts-under-every-fault.md) | Carts under every fault |
-| [3672](3672-measuring-carts.md) | Measuring carts |
-| [3700](3700-carts-and-tables-checked-from-outside.md) | Carts, the standing order and shared tables, checked from outside |
-| [3710](3710-a-review-of-the-protocols-between-cells.md) | An independent review of the protocols between cells |
-| [3720](3720-an-independent-review-of-the-cells-rewrites.md) | An independent review of the rewrites inside a cell |
-| [3730](3730-an-independent-review-of-carts-and-shared-tables.md) | An independent review of carts and shared tables |
-| [3800](3800-a-surge-on-one-leader.md) | A surge on one leader |
-| [3801](3801-the-tick-and-the-logs-first-lap.md) | The length of a tick, and a log that has no spares yet |
-| [3802](3802-overload-with-paced-rounds.md) | Overload with paced rounds |
-| [3803](3803-the-nodes-targets-for-speed.md) | The node's targets for speed: what is met |
-| [3840](3840-undated-request-ids-leave-pebble.md) | The records of undated request IDs leave Pebble |
-| [3841](3841-a-search-skips-tables.md) | A search reads only the table that has its key |
-| [3842](3842-callers-are-woken-together.md) | The readers of Redis and HTTP connections are woken together |
-| [3843](3843-an-import-gives-way.md) | An import gives way to checkout |
-| [3844](3844-the-edges-targets.md) | The targets for the store, the listeners and transfers |
-| [3880](3880-an-unaudited-promotion-lost-receipts-and-a-false-loss.md) | An unaudited promotion, lost receipts and a false loss |
-| [3881](3881-what-an-idle-range-costs.md) | What an idle range costs a stream |
-| [3882](3882-a-stream-that-keeps-up-with-a-surge.md) | A stream that keeps up with a surge |
-| [3883](3883-backfills-repair-and-narrow-links-measured.md) | Backfills, repair and narrow links, measured |
-| [3920](3920-a-crowd-of-clients-is-no-failure.md) | A crowd of clients is no failure |
-| [3921](3921-what-a-quiet-node-costs.md) | What a quiet node costs |
-| [3922](3922-tables-controllers-and-racks-at-full-size.md) | Tables, controllers, clients and racks at full size |
-| [3960](3960-a-flash-item.md) | A flash item |
-| [3961](3961-small-shares.md) | Small shares, and shorter recalls |
-| [3962](3962-callers-of-a-dead-cell.md) | Callers of a dead cell |
-| [3963](3963-carts-against-their-targets.md) | Carts against their targets |
-| [4000](4000-sales-during-a-repair.md) | Sales during a repair or a restore |
-| [4001](4001-a-restarted-shard-with-no-standby.md) | A shard that restarts while its standby is dead |
-| [4002](4002-fetching-stock-across-a-saturated-link.md) | Fetching stock across a saturated link |
-| [4003](4003-how-long-an-overload-holds-a-failover-back.md) | How long an overload holds a standing order back |
-| [4040](4040-a-change-feed-in-hidden-rows.md) | A change feed in hidden rows |
-| [4041](4041-what-a-change-feed-costs.md) | What a change feed costs |
-| [4042](4042-altering-and-dropping-tables.md) | Altering and dropping tables |
-| [4080](4080-a-fleet-from-one-description.md) | A fleet from one description |
-| [4081](4081-the-festival-on-separate-machines.md) | The festival on separate machines |
-| [4082](4082-the-festival-to-scale.md) | The festival to scale |
-| [4200](4200-rolling-upgrades.md) | Rolling upgrades: roll, fence, activate |
-| [4210](4210-backups-to-a-bucket.md) | Nodes upload a backup through signed URLs |
-| [4220](4220-callers-services-and-safe-deploys.md) | Callers in other languages, DNS, and safe deploys |
-| [4230](4230-images-and-secrets.md) | Images and secrets |
-| [4240](4240-the-cost-of-ci-and-a-planted-bug.md) | The cost of CI, and a planted bug that showed in another way |
-| [4300](4300-the-feed-and-tables-checked-from-outside.md) | The change feed, altered and dropped tables, and services, checked from outside |
-| [4310](4310-an-independent-review-of-the-feed-and-of-dropping-tables.md) | An independent review of the feed, and of dropping tables |
-| [4320](4320-three-faults-of-the-change-feed.md) | Three faults of the change feed |
-| [4330](4330-a-review-of-images-secrets-buckets-and-upgrades.md) | An independent review of images, secrets, buckets and upgrades |
-| [4340](4340-an-independent-review-of-changed-tests-carts-and-streams.md) | An independent review of changed tests, carts, the write path and streams |
-| [4341](4341-a-restarted-shard-never-opens-by-itself.md) | A shard that restarts without its standby never opens by itself |
-| [4350](4350-earlier-measurements.md) | Earlier measurements |
-| [4400](4400-every-scene-checked-from-outside.md) | Every scene, checked from outside |
-| [4410](4410-a-soak-test-of-16000-seeds.md) | A soak test of 16,000 seeds |
-| [4430](4430-the-festival-again.md) | The festival again, on separate machines |
-| [4450](4450-a-stream-in-a-slow-standby.md) | A stream in a slow standby |
-| [4451](4451-a-standby-with-two-voters.md) | A standby with two voters |
-| [4452](4452-the-targets-for-full-size.md) | The targets for full size |
-| [4470](4470-the-targets-for-a-writes-cost.md) | The targets for a write's cost: final figures |
-| [4490](4490-containers-in-drills.md) | Containers in drills, mixed fleets, and lending to an image |
-| [4500](4500-a-new-reader-follows-the-tour.md) | A new reader follows the tour |
-| [4520](4520-a-race-in-pebbles-size-estimates.md) | A race in Pebble's estimates of size |
-| [5000](5000-the-work-that-is-set-aside.md) | The work that is set aside |
-| [5001](5001-a-salvage-trusted-an-old-record-of-the-loss.md) | A salvage trusted an old record of the loss |
-| [5002](5002-a-salvage-omitted-deletes.md) | A salvage omitted deletes, or made them up |
-| [5003](5003-a-salvage-listed-writes-twice.md) | A salvage listed writes twice |
-| [5005](5005-a-late-load-undid-deletes.md) | A late load undid deletes |
-| [5006](5006-a-dead-home-was-adopted.md) | A dead home was adopted |
-| [5007](5007-a-planted-bug-showed-in-another-way.md) | A planted bug showed in another way |
-| [5008](5008-independent-tests-of-the-release-and-its-fixes.md) | Independent tests of 8ccf7e51 and of the first fixes |
-| [5009](5009-what-the-first-fixes-cost-a-write.md) | What the first fixes cost a write |
-| [5010](5010-own-request-ids.md) | A caller's own request id has an expiry (leads-1, fleet-3, records-2) |
-| [5011](5011-records-that-filled-the-disk.md) | Retry records that filled the disk (records-10, core-6) |
-| [5012](5012-unknown-outcomes-in-the-gateway.md) | Unknown outcomes that a gateway's caller could not retry (callers-7, callers-10) |
-| [5013](5013-behind-an-unknown-take.md) | Redis ran a command that waited behind an unknown take (leads-5) |
-| [5014](5014-ids-of-requests-that-changed-nothing.md) | Jobs and loans forgot the ids of requests that changed nothing (compute-6, compute-13) |
-| [5015](5015-a-removal-that-denied-itself.md) | `node remove` denied its own removal (leads-9) |
-| [5016](5016-an-expired-key-came-back.md) | An expired key came back |
-| [5017](5017-half-a-transaction-in-one-page.md) | One page of a scan showed half a transaction (clients-21) |
-| [5018](5018-a-standby-expired-a-renewed-key.md) | A lagging standby expired a key that its home had renewed (clients-22) |
-| [5019](5019-a-watch-across-a-move.md) | A watch missed a key that came and went after a move (recorded-2) |
-| [5020](5020-a-refused-watch-spoiled-its-connection.md) | A refused WATCH spoiled its Redis connection (clients-23) |
-| [5021](5021-a-bulk-load-of-takes-was-refused.md) | An idle cell refused most of a bulk load of takes (clients-24) |
-| [5022](5022-half-a-del.md) | A long DEL of one tag was seen half done (clients-27) |
-| [5023](5023-gets-beside-takes.md) | An idle fleet refused GETs beside takes (clients-28) |
-| [5024](5024-a-late-stop-ended-a-newer-job.md) | A late stop ended a newer job (operator-3, retries-6) |
-| [5040](5040-a-late-expiry-wrapped-around.md) | A late expiry wrapped around (callers-3) |
-| [5041](5041-two-restores-were-mixed.md) | Two restores were mixed (leads-2) |
-| [5042](5042-a-restore-ended-before-it-had-standbys.md) | A restore ended before it had standbys (tools-5) |
-| [5043](5043-a-repeat-waited-for-no-standby.md) | A repeat waited for no standby (callers-1, fleet-4) |
-| [5044](5044-a-frozen-home-vouched-for-its-standby.md) | A frozen home vouched for its standby (fleet-5) |
-| [5045](5045-a-lag-limit-lapsed-without-a-standby.md) | A lag limit lapsed without a standby (shop-2, recorded-4) |
-| [5046](5046-an-adoption-left-spans-closed.md) | An adoption left spans closed (checked-1) |
-| [5047](5047-node-wait-ignored-a-cut-link.md) | `node wait` ignored a cut link (leads-10) |
-| [5048](5048-other-commands-that-exit-0.md) | Other commands that exit 0 |
-| [5049](5049-acknowledgments-stated-a-replaced-standbys-lag.md) | Acknowledgments stated a replaced standby's lag (recorded-1) |
-| [5050](5050-writes-waited-for-a-copy-that-had-nothing.md) | Writes waited for a copy that had nothing (recorded-3) |
-| [5080](5080-a-part-came-back-from-the-older-of-two-copies.md) | A lost part came back from the older of two copies |
-| [5081](5081-a-clock-hid-rows-from-a-nodes-salvage.md) | A clock hid rows from a node's salvage |
-| [5082](5082-a-nodes-salvage-compared-with-the-wrong-table.md) | A node's salvage compared checkpoints with tables that could not vouch for them |
-| [5083](5083-a-node-that-must-stop-saves-all-that-it-holds.md) | A node that must stop saves all that it holds |
-| [5084](5084-a-freed-range-took-the-last-copy-with-it.md) | A freed range took the last copy of some writes with it |
-| [5085](5085-a-table-that-the-map-lost-served-on.md) | A table that the map had lost served on, and was in no salvage |
-| [5086](5086-a-node-that-was-down-was-removed-with-its-checkpoints.md) | A node that was down was removed with its checkpoints |
-| [5087](5087-ids-were-given-out-again-after-a-restore.md) | Range IDs and node IDs were given out again |
-| [5088](5088-the-planner-blocked-a-trusted-replica.md) | The planner moved a part into the way of a trusted replica |
-| [5089](5089-three-stories-passed-by-the-luck-of-their-seed.md) | Three stories passed by the luck of their seed |
-| [5090](5090-a-learner-inherited-a-trust.md) | A learner inherited a trust, and took a minute to leave |
-| [5120](5120-a-race-in-pebbles-estimates-of-size.md) | A race in Pebble's estimates of size |
-| [5121](5121-fixtures-of-the-second-release.md) | Fixtures of the second release |
-| [5122](5122-missing-logs-passed-for-old-disks.md) | Missing logs passed for old disks |
-| [5123](5123-deleted-data-kept-its-space.md) | Deleted data kept its space |
-| [5124](5124-replicas-never-left-a-full-disk.md) | Replicas never left a full disk |
-| [5125](5125-one-path-for-a-disks-errors.md) | One path for a disk's errors |
-| [5126](5126-slow-reads-were-no-sickness.md) | Slow reads were no sickness |
-| [5127](5127-a-stalled-reader-of-the-log-hung-the-node.md) | A stalled reader of the log hung the node |
-| [5128](5128-a-passing-read-fault-was-taken-for-damage.md) | A passing read fault was taken for damage |
-| [5160](5160-the-role-jobs-read-a-nodes-key.md) | The role jobs read a node's key |
-| [5161](5161-any-jobs-token-took-over-a-service.md) | Any jobs token could take over a service |
-| [5162](5162-a-token-reached-the-event-log.md) | A token reached the event log |
-| [5163](5163-a-revoke-claimed-too-much.md) | A revocation claimed too much |
-| [5164](5164-two-revokes-left-no-admin.md) | Two revocations left no admin |
-| [5165](5165-tasks-left-shared-memory-behind.md) | Tasks left shared memory behind |
-| [5166](5166-a-forgotten-cell-kept-its-certificates.md) | A forgotten cell keeps its certificates |
-| [5167](5167-a-reboot-counted-tasks-as-done.md) | An orderly reboot counted unfinished tasks as done |
-| [5168](5168-a-jobs-text-was-changed-in-silence.md) | A job's text was changed in silence |
-| [5169](5169-inline-redis-commands-used-gos-escapes.md) | Inline Redis commands were read with Go's escapes |
-| [5170](5170-an-update-that-could-not-run-stopped-a-service.md) | An update that could not run stopped a service |
-| [5171](5171-a-dead-machine-blocks-a-revocation.md) | A dead machine blocks a revocation |
-| [5172](5172-a-token-was-stored-as-a-nodes-name.md) | A token was stored as a node's name |
-| [5200](5200-an-adoption-dropped-jobs-that-a-standby-had.md) | An adoption dropped jobs that a standby had |
-| [5201](5201-a-forgotten-standby-erased-the-last-copy.md) | A forgotten standby erased the last copy of a span |
-| [5202](5202-a-failover-dropped-more-than-it-stated.md) | A failover dropped more than it stated |
-| [5203](5203-status-advised-a-change-of-disks.md) | Status advised a change of disks that erased writes |
-| [5204](5204-marks-in-the-directory.md) | Marks in the directory: a design that is not built |
-| [5205](5205-two-homes-after-an-adoption.md) | Two homes after an adoption |
-| [5300](5300-a-restored-home-with-no-follower-to-ask.md) | A restored home with no follower to ask served its old disks |
-| [5301](5301-a-restart-while-the-standby-is-down.md) | A home that restarts while its standby is down stays closed |
-| [5302](5302-a-power-cut-beside-a-lost-cell.md) | A power cut beside a lost cell closed the fleet |
-| [5303](5303-an-expired-key-returned-at-a-restored-standby.md) | An expired key returned at a restored standby |
-| [5304](5304-a-stopped-cell-did-not-hold-a-lag-limit.md) | Forgetting one cell ended a lag limit that waited for another |
-| [5305](5305-two-oversights-about-a-stopped-cell.md) | Two oversights about a stopped cell |
-| [5320](5320-slow-writes-wait-for-their-deadlines.md) | Writes that took over 2 s all failed, and got other callers refused |
-| [5321](5321-a-slow-link-is-not-a-dead-node.md) | The client took a slow link for a dead node |
-| [5322](5322-a-client-that-had-only-dialed.md) | A client that had only dialed knew no other node |
-| [5323](5323-an-inline-mget-lost-its-deadline.md) | An inline MGET lost its deadline |
-| [5324](5324-deletes-disturbed-other-missing-keys.md) | An MGET of keys that nobody touched was refused as contended |
-| [5340](5340-a-split-and-a-backlog-waited-for-each-other.md) | A split and a backlog waited for each other |
-| [5341](5341-a-forgotten-cell-was-given-standbys.md) | A forgotten cell was given standbys |
-| [5342](5342-a-rebuilt-cell-and-its-span-waited-for-each-other.md) | A rebuilt cell and its span waited for each other |
-| [5343](5343-a-second-failover-did-nothing.md) | A second failover of a cell did nothing |
-| [5344](5344-a-home-stopped-beside-its-standby.md) | A home stopped beside its standby |
-| [5345](5345-two-signers-could-not-reuse-their-names.md) | Two signers could not reuse their names together |
-| [5346](5346-the-last-signer-was-removed-in-silence.md) | The last signer was removed in silence |
-| [5347](5347-a-split-filled-low-disks.md) | A split over a large backlog filled low disks |
-| [5360](5360-a-dark-rack-stopped-every-new-range.md) | A dark rack stopped every new range in its cell |
-| [5361](5361-a-planned-restart-beside-a-dead-node.md) | A planned restart beside a dead node closed its ranges |
-| [5362](5362-a-power-cut-that-one-voter-does-not-survive.md) | A power cut that one voter does not survive |
-| [5363](5363-callers-of-status-stopped-the-controller.md) | Callers of status stopped the controller |
-| [5364](5364-a-voter-left-beside-an-empty-one.md) | A voter left while another was known to be empty |
-| [5365](5365-a-vouch-for-a-damaged-log.md) | A vouch for a damaged log lost writes |
-| [5366](5366-taking-a-store-back-in-a-larger-cell.md) | Taking a store back in a larger cell |
-| [5367](5367-a-node-that-missed-a-tables-start.md) | A node that missed a table's start could not stand in |
-| [5380](5380-room-is-kept-for-a-task-that-waits.md) | Room is kept for a task that waits |
-| [5381](5381-an-update-replaces-what-is-down-first.md) | An update replaces what is down first |
-| [5382](5382-a-backoff-binds-only-the-version-that-failed.md) | A backoff binds only the version that failed |
-| [5383](5383-every-planned-stop-honors-the-grace.md) | Every planned stop honors the grace |
-| [5384](5384-nodes-are-known-by-id.md) | Jobs know a node by its id, and a run by its address |
-| [5385](5385-no-task-is-killed-on-a-figure-that-is-too-high.md) | No task is killed on a figure that is too high |
-| [5386](5386-any-scheduler-repeats-a-delivery.md) | Any scheduler repeats a delivery |
-| [5387](5387-the-metadata-range-leaves-a-voter-with-no-space-for-jobs.md) | The metadata range leaves a voter that has no space for jobs |
-| [5388](5388-an-adopted-task-gets-its-limits-again.md) | An adopted task gets its limits again |
-| [5389](5389-the-queue-goes-task-by-task.md) | The queue goes task by task |
-| [5390](5390-a-late-return-ends-no-newer-loan.md) | A late return ends no newer loan |
-| [5400](5400-random-steps-of-recovery.md) | Random steps of recovery |
-| [5401](5401-a-cut-off-outlived-the-disks-that-it-described.md) | A cut-off outlived the disks that it described |
-| [5402](5402-a-restored-old-home-listed-no-deletes.md) | An old home listed none of its own deletes |
-| [5403](5403-a-standby-that-had-returned-still-counted-as-lost.md) | A standby that had returned still counted as lost |
-| [5410](5410-a-restarted-cell-accepted-a-revoked-token.md) | A restarted cell accepted a revoked token |
-| [5411](5411-a-revocation-that-no-disk-took.md) | A revocation that no disk took |
-| [5412](5412-a-standby-dropped-a-shared-value-early.md) | A standby dropped a shared value early |
-| [5413](5413-scans-pushed-out-each-others-progress.md) | Scans pushed out each other's progress |
-| [5414](5414-a-repeat-was-called-applied-with-no-standby.md) | A repeat was called applied while no standby had it |
-| [5415](5415-a-second-race-in-pebble.md) | A second race in Pebble |
-| [5416](5416-independent-tests-of-d49a0199-and-the-next-fixes.md) | Independent tests of d49a0199 and of the next fixes |
-| [5500](5500-a-kept-standby-could-not-be-promoted.md) | A kept standby could not be promoted |
-| [5501](5501-a-moved-home-with-no-standby-went-back.md) | A home with no standby went back to before its move |
-| [5502](5502-the-schedulers-own-writes-raised-a-mark.md) | The scheduler's own writes raised a mark |
-| [5503](5503-an-adoption-denied-itself.md) | An adoption denied itself |
-| [5504](5504-an-upgraded-range-had-no-mark.md) | An upgraded range had no mark |
-| [5505](5505-one-range-went-back-during-a-failover.md) | One range went back during a failover |
-| [5506](5506-a-new-standby-showed-an-expired-key.md) | A new standby showed an expired key |
-| [5507](5507-suspected-losses-in-recovery.md) | Suspected losses in recovery |
-| [5520](5520-a-salvage-omitted-the-delete-of-a-key-in-use.md) | A salvage omitted a dropped delete once the key had been written again |
-| [5521](5521-replicas-are-copied-back-from-a-store-set-aside.md) | A passing read fault closed ranges in a larger cell |
-| [5522](5522-a-fresh-start-left-zombies.md) | A node that started afresh left zombies, and lost its name |
-| [5523](5523-metrics-are-kept-apart-from-moves.md) | Our reads of Pebble's sizes raced with the move of a table |
-| [5524](5524-status-names-a-split-that-has-no-room.md) | Status did not say why a split waited |
-| [5525](5525-an-audit-read-the-disk-on-the-event-loop.md) | A node with slow reads was stuck, and not sick |
-| [5526](5526-limits-of-full-disks-that-stay.md) | Limits of full disks that stay |
-| [5530](5530-an-older-record-has-no-doubt.md) | A salvage trusted a cut-off that an earlier release had outlived |
-| [5531](5531-deletes-that-no-comparison-finds.md) | Deletes that no comparison finds |
-| [5532](5532-a-failback-makes-new-keys-maybe-deleted.md) | A failback makes new keys maybe deleted |
-| [5540](5540-a-dead-machine-no-longer-blocks-a-revocation.md) | A dead machine no longer blocks a revocation |
-| [5541](5541-tokens-that-never-expire-ended-all-joins.md) | Tokens that never expire ended all joins |
-| [5542](5542-a-restarted-node-asked-too-few.md) | A restarted node asked too few what was revoked |
-| [5543](5543-a-revocation-shut-out-the-last-signer.md) | A revocation shut out the last signer |
-| [5544](5544-a-lost-task-held-up-an-update-to-smaller-tasks.md) | A lost task held up an update to smaller tasks |
-| [5545](5545-a-new-run-got-a-revoked-token.md) | A new run got a revoked token |
-| [5546](5546-a-forgotten-cell-is-shut-out-by-its-id.md) | A forgotten cell is shut out by its ID |
-| [5547](5547-a-failed-cells-brief-return-stops-all-jobs.md) | A failed cell's brief return stops all jobs |
-| [5548](5548-systemd-could-not-restart-a-node-beside-its-tasks.md) | systemd could not restart a node beside its tasks |
-| [5549](5549-jobs-follow-the-metadata-range-under-maintenance.md) | Jobs follow the metadata range under maintenance |
-| [5550](5550-a-loan-was-active-on-a-drained-node.md) | A loan was active on a drained node |
-| [5551](5551-a-rotation-brought-a-suspended-token-back.md) | A rotation brought a suspended token back |
-| [5560](5560-writes-waited-for-a-next-standby.md) | Writes waited for a next standby that was far behind |
-| [5561](5561-a-wrong-clock-is-corrected-before-the-first-write.md) | A wrong clock is corrected before the first write |
-| [5562](5562-two-tests-that-failed-now-and-then.md) | Two tests that failed now and then |
-| [5563](5563-path-checks-filled-a-narrow-link.md) | Path checks filled a narrow link |
-| [5564](5564-a-backfill-looped-over-shared-values.md) | A backfill looped over shared values |
-| [5565](5565-one-expired-key-blocked-remote-reads.md) | One expired key blocked a range's remote reads |
-| [5566](5566-a-home-trusted-an-old-shared-value.md) | A home trusted a shared value that its standby had dropped |
-| [5567](5567-redis-gets-were-stored.md) | Redis GETs were stored on every disk |
-| [5568](5568-a-hot-key-spoiled-other-guarded-writes.md) | A hot key spoiled other clients' guarded writes |
-| [5569](5569-abandoned-scans-held-every-place.md) | Abandoned scans held every place |
-| [5570](5570-the-design-that-1024-did-not-build.md) | The design that 1024 did not build |
-| [5571](5571-bugs-of-links-and-load-that-stay-marked.md) | Bugs of links and load that stay marked |
-| [5572](5572-separate-batches-slowed-redis-pipelines.md) | Separate batches slowed Redis pipelines |
-| [5580](5580-a-finished-backup-was-deleted.md) | A finished backup was deleted |
-| [5581](5581-a-restore-was-forgotten-with-the-directory.md) | A restore was forgotten with the directory |
-| [5582](5582-a-table-that-no-racks-could-hold.md) | A table that no racks could hold |
-| [5583](5583-a-move-failed-a-backup.md) | A move failed a backup |
-| [5584](5584-a-stopped-node-was-called-stuck.md) | A stopped node was called stuck |
-| [5585](5585-a-dead-cell-was-called-reachable.md) | A dead cell was called reachable |
-| [5586](5586-advice-to-give-up-a-healthy-cell.md) | Advice to give up a healthy cell |
-| [5587](5587-a-new-cell-was-said-to-have-restarted.md) | A new cell was said to have restarted |
-| [5588](5588-one-node-name-in-two-cells.md) | One node name in two cells |
-| [5589](5589-the-count-of-nodes-hid-a-dead-cell.md) | The count of nodes hid a dead cell |
-| [5590](5590-the-console-named-no-other-node.md) | The console named no other node |
-| [5591](5591-unread-output-was-called-empty.md) | Unread output was called empty |
-| [5592](5592-the-lag-chart-hid-an-outage.md) | The lag chart hid an outage |
-| [5593](5593-a-failed-cell-could-lose-nothing.md) | A failed cell could lose nothing |
-| [5594](5594-a-command-was-quoted-wrongly.md) | A command was quoted wrongly |
-| [5595](5595-a-sick-node-was-drawn-green.md) | A sick node was drawn green |
-| [5596](5596-a-hidden-reason-read-as-the-cause.md) | A hidden reason read as the cause |
-| [5597](5597-grpc-could-not-add-zero-with-a-bound.md) | gRPC could not add 0 with a bound |
-| [5598](5598-an-undecodable-message-had-no-outcome.md) | A message that could not be decoded had no outcome |
-| [5599](5599-a-long-name-ended-a-connection.md) | A long name ended a connection |
-| [5600](5600-a-backup-stayed-at-a-node-with-a-cut-link.md) | A backup stayed at a node with a cut link |
-| [5601](5601-the-upgrade-left-a-fleet-closed.md) | The steps of the upgrade left a fleet closed |
-| [5602](5602-a-refund-is-held-to-the-floor.md) | A refund is held to the floor |
-| [5610](5610-stories-on-new-seeds-and-marks-that-hid-crashes.md) | Stories on new seeds, and marks that hid crashes |
-| [5611](5611-a-home-that-was-restored-while-frozen.md) | A home that was restored while frozen |
-| [5612](5612-a-resting-stream-was-taken-for-a-dead-cell.md) | A resting stream was taken for a dead cell |
-| [5613](5613-an-old-row-refused-every-restore.md) | An old row refused every restore |
-| [5614](5614-independent-tests-of-155ceeb7-and-the-next-fixes.md) | Independent tests of 155ceeb7 and of the next fixes |
-| [5700](5700-a-load-that-kept-its-machine-starved.md) | A load that kept its machine starved |
-| [5701](5701-a-long-redis-pipeline-was-cut-off.md) | A Redis pipeline that took over a minute to write was cut off |
-| [5702](5702-fleets-that-filled-their-cores-with-no-load.md) | Fleets that filled their cores with no load |
-| [5720](5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md) | An adoption dropped jobs that a retired copy had |
-| [5721](5721-an-update-counted-on-a-node-that-had-not-reported.md) | An update counted on a node that had not reported |
-| [5722](5722-a-task-that-was-fetching-got-a-revoked-token.md) | A task that was fetching its files got a revoked token |
-| [5723](5723-a-restarted-service-ran-in-one-cell.md) | A service that was stopped and run again ran in one cell |
-| [5724](5724-a-restored-standby-dropped-jobs-with-no-warning.md) | A failover to a restored standby dropped jobs with no warning |
-| [5725](5725-a-second-attempt-at-grants-2.md) | A second attempt at grants-2 |
-| [5726](5726-longer-waits-do-not-reach-a-very-slow-cell-in-time.md) | Longer waits do not reach a very slow cell in time |
-| [5740](5740-a-forgotten-cell-returned-too-early.md) | A forgotten cell that returned too early erased the last copy |
-| [5741](5741-new-keys-stay-new-after-a-move.md) | New keys were called maybe deleted after a move |
-| [5742](5742-a-replaced-standby-came-back-with-later-disks.md) | A replaced standby came back with its later disks, and its deletes were not listed |
-| [5743](5743-jobs-moved-to-an-empty-standby.md) | Jobs moved to an empty standby |
-| [5744](5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md) | An old home that was restored to being a standby listed nothing |
-| [5745](5745-an-incoming-copy-was-dropped-before-its-comparison.md) | An incoming copy was dropped before its comparison |
-| [5746](5746-jobs-moved-to-an-older-standby.md) | Jobs moved to a standby that had gone further back |
-| [5747](5747-tombstones-in-the-new-home.md) | Tombstones in the new home, and other writes that an overflow leaves no trace of |
-| [5748](5748-suspected-losses-that-were-run.md) | Suspected losses that were run at last |
-| [5760](5760-marks-that-could-never-fail.md) | Six marks could never fail |
-| [5761](5761-a-review-of-the-tests-that-were-eased.md) | A review of the tests that were eased after they failed |
-| [5762](5762-stories-that-now-set-their-scenes.md) | Five stories that passed by their seed |
-| [5763](5763-checks-that-rested-on-real-time.md) | Checks that rested on real time |
-| [5780](5780-measurements-that-newer-ones-replaced.md) | Measurements that newer ones replaced |
-| [5781](5781-the-record-of-stores-set-aside-was-not-synced.md) | The record of the stores that were set aside was not synced |
-| [5782](5782-small-faults-of-the-command-line.md) | Small faults of the command line, and the leads that were left |
-| [5800](5800-tests-starved-on-a-slow-host.md) | Tests starved on a slow host |
-| [5801](5801-a-revoked-token-held-up-another.md) | A revoked token held up another token's Redis commands |
-| [5802](5802-tokens-never-crossed-a-slow-link.md) | New tokens and revocations never crossed a very slow link |
-| [5803](5803-one-machine-lost-its-route-to-a-cell.md) | Tasks lost a cell's keys when their scheduler's machine lost its route to it |
-| [5804](5804-a-stalled-leader-showed-an-expired-key.md) | A stalled leader showed a key that had expired |
-| [5805](5805-a-client-kept-routes-from-before-an-adoption.md) | A client kept its routes from before an adoption |
-| [5806](5806-two-thousand-random-recoveries.md) | Two thousand random recoveries |
-| [5807](5807-independent-tests-of-4013f4c7-and-the-last-fixes.md) | Independent tests of 4013f4c7 and of the last fixes |
-| [5808](5808-a-pull-hid-a-clock-from-a-write.md) | A pull hid a client's clock from its write |
-| [5809](5809-an-intact-standby-of-jobs-seemed-older.md) | An intact standby of jobs seemed older than its home |
-| [5810](5810-advice-that-did-not-end-the-wait-for-jobs.md) | Advice that did not end the wait for a kept copy of jobs |
+## Testing and measuring
 
-## After the release of `8defe093`
-
-From 6000 and 6200 come the last known losses, from 6100 the return of the work of `3d686ac4`, from 6300 durable checkout, and from 6400 the outside checks. 6110 replaces 3840.
-
-| Entry | Subject |
-| --- | --- |
-| [6000](6000-what-the-random-search-of-recoveries-could-not-see.md) | What the random search of recoveries could not see |
-| [6001](6001-status-named-a-vouch-that-opened-nothing.md) | Status named a vouch that opened nothing |
-| [6010](6010-a-log-of-deletes.md) | A log of deletes that no overflow trims |
-| [6011](6011-own-ids-in-backups.md) | Callers' own ids in backups |
-| [6020](6020-only-watched-time-frees-an-id.md) | Only watched time frees a caller's own request id (losses-1, losses-4) |
-| [6021](6021-doubt-time-that-nobody-watched.md) | Doubt time that nobody watched (records-27) |
-| [6030](6030-a-standby-that-may-have-gone-back.md) | A standby that may have gone back |
-| [6031](6031-a-copy-is-freed-only-on-proof.md) | A copy is freed only on proof |
-| [6100](6100-one-product-again.md) | One product again |
-| [6110](6110-own-ids-stay-in-pebble.md) | Callers' own ids stay in Pebble, and retry files take dated ids only |
-| [6111](6111-a-cancel-is-as-safe-as-its-order.md) | A cancel is as safe as its order, and a replay writes each cart once |
-| [6120](6120-evaluation-and-the-client-in-the-merge.md) | Evaluation and the client in the merge |
-| [6121](6121-what-a-feed-a-cursor-and-a-file-mean.md) | What a feed, a cursor and a file mean |
-| [6130](6130-the-node-and-replication-of-two-lines.md) | The node and replication of two lines |
-| [6140](6140-the-fleet-in-the-merge.md) | The directory, span managers and streams in the merge |
-| [6141](6141-an-inventory-that-goes-back-around-its-failover.md) | An inventory that goes back around its failover |
-| [6150](6150-control-jobs-and-backups-in-the-merge.md) | Control, jobs and backups in the merge |
-| [6151](6151-one-tree-for-each-image.md) | One tree for each image |
-| [6200](6200-a-lost-delete-of-a-key-that-had-expired.md) | A lost delete of a key that had expired |
-| [6201](6201-a-salvage-lists-jobs.md) | A salvage lists jobs |
-| [6202](6202-tables-and-carts-in-the-search-of-recoveries.md) | Tables and carts in the search of recoveries |
-| [6203](6203-jobs-keep-their-old-home-until-they-have-two-copies.md) | Jobs keep their old home until they have two copies |
-| [6204](6204-a-home-restored-to-before-it-lost-its-standby.md) | A home restored to before it lost its standby |
-| [6210](6210-no-key-expires-by-an-unchecked-time.md) | No key expires by a time that some cell could refute |
-| [6211](6211-who-begins-a-fleet.md) | Only an operator begins a fleet |
-| [6212](6212-the-other-suspected-wrong-answers.md) | The other suspected wrong answers |
-| [6220](6220-what-the-merge-broke.md) | What the merge broke |
-| [6230](6230-contracts-with-outside-systems.md) | Contracts with outside systems |
-| [6300](6300-the-keepers-log.md) | The keeper's log |
-| [6301](6301-a-second-reading-of-keepers.md) | A second reading of keepers |
-| [6310](6310-keepers-in-the-directory.md) | Keepers in the directory |
-| [6311](6311-a-model-of-keepers.md) | A model of keepers, and their random search |
-| [6320](6320-durable-inventories.md) | Durable inventories, and a customer's keys |
-| [6321](6321-carts-at-the-peak.md) | Carts at the peak: expiry, replay and priority |
-| [6330](6330-a-table-for-each-cell.md) | A table for each cell |
-| [6331](6331-round-a-cut-between-cells.md) | Round a cut between two cells |
-| [6340](6340-a-crash-on-the-same-boot.md) | A crash on the same boot still cannot rejoin as a planned stop does |
-| [6341](6341-a-standing-word.md) | A standing word that no disk is put back |
-| [6400](6400-the-outside-checker-joins-the-project.md) | The outside checker joins the project, and checks the merge |
-| [6401](6401-independent-tests-of-durable-carts-and-clocks.md) | Independent tests of durable carts, clocks, cuts and restores |
-| [6500](6500-own-ids-in-sorted-runs.md) | Callers' own ids go in sorted runs, and large values stay in Pebble |
-| [6510](6510-a-benchmark-that-names-its-limit.md) | A benchmark that names its limit |
-| [6511](6511-pacing-by-need.md) | Pacing by need |
-| [6512](6512-the-stall-at-a-split.md) | The stall at a split |
-| [6513](6513-a-sweep-that-keeps-up.md) | A sweep that keeps up |
-| [6520](6520-the-next-segment-is-staged.md) | The next segment is staged while the last is applied |
-| [6521](6521-a-distant-consumer-reads-ahead.md) | A distant consumer reads ahead |
-| [6522](6522-a-failed-worker-is-replaced-alone.md) | A failed worker is replaced alone |
-| [6600](6600-preemption.md) | Preemption |
-| [6601](6601-teams.md) | Teams, and a quota over many cells |
-| [6602](6602-safe-releases.md) | Surges, canaries and rollbacks |
-| [6603](6603-scaling-by-load.md) | Scaling by load, and loans of cores |
-| [6604](6604-schedules.md) | Schedules, time limits and dependencies |
-| [6700](6700-a-cell-that-is-behind-takes-the-fleets-time.md) | A cell that is behind takes the fleet's time |
-| [6701](6701-a-restore-into-an-emptied-table.md) | A restore into an emptied table |
-| [6702](6702-a-cart-belongs-to-its-customer.md) | A cart belongs to its customer, and an add of 0 is no bug |
-| [6703](6703-an-independent-test-of-clocks-and-restores.md) | An independent test of clocks that are behind, restores and customers' carts |
-| [6710](6710-a-next-standby-after-a-failover.md) | A next standby after a failover |
-| [6711](6711-two-corners-of-a-restore.md) | Two corners of a restore |
-| [6712](6712-a-shard-is-made-plain-without-its-standby.md) | A shard is made plain without its standby |
-| [6720](6720-keepers-by-default.md) | Keepers by default |
-| [6730](6730-an-independent-test-of-keepers.md) | An independent test of keepers |
-| [6740](6740-deletes-that-freed-nothing.md) | Deletes that freed nothing for 90 s |
-| [6741](6741-questions-that-starved-the-metadata-range.md) | Questions that starved the metadata range |
-| [6742](6742-an-independent-test-of-the-store-and-its-streams.md) | An independent test of own ids, streams, splits, sweeps and the standing word |
-| [6750](6750-a-quota-holds-across-a-cut.md) | A quota holds across a cut, and a remote lease preempts |
-| [6751](6751-a-trial-of-the-elastic-computer.md) | A trial of the elastic computer |
-| [6760](6760-the-festival-at-full-rate.md) | The festival at full rate |
-| [6770](6770-the-standing-order-at-the-peak.md) | The standing order at the peak |
-| [6771](6771-a-replay-and-a-disk-that-stayed-full.md) | A slow replay, a disk that stayed full, and a slow controller |
-| [6900](6900-work-that-is-kept-in-the-history.md) | Work that is kept in the history |
+- [050](050-a-seeded-simulation.md), [140](140-simulating-a-fleet.md) The real code runs in a seeded simulation.
+- [060](060-a-record-that-can-be-checked.md), [150](150-checking-a-store-that-may-lose-writes.md) Drills record what clients saw, and check it.
+- [3093](3093-a-model-of-restarts-and-restores.md), [5400](5400-random-steps-of-recovery.md) A model and a random search try sequences of recovery.
+- [6400](6400-the-outside-checker-joins-the-project.md) An outside checker uses only the public interfaces.
+- [840](840-marking-known-bugs.md) An open bug has a test that is expected to fail.
+- [020](020-an-open-loop-that-checks-itself.md), [022](022-the-peers.md) The benchmark is an open loop that checks its answers, and the peers get their best shot.
+- [6760](6760-the-festival-at-full-rate.md) The festival at full rate, and what gave way.
+- [6850](6850-a-manual-that-people-finish.md) The manual is short.

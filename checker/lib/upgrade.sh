@@ -1,4 +1,4 @@
-# Upgrades from an earlier commit, by docs/upgrade.md.
+# Upgrades from an earlier commit, by docs/operations/upgrade.md.
 
 # released COMMIT makes the fleet and the command line those of an earlier commit, until upgrade. The load keeps that commit's Go client,
 # since a newer one need not work with older nodes. Call it before up.

@@ -1,4 +1,4 @@
-# A machine drops off the network, and is replaced as docs/operations.md says. Later the network parts {n1, the new n2} from
+# A machine drops off the network, and is replaced as docs/operations/nodes.md says. Later the network parts {n1, the new n2} from
 # {the old n2, n3}, while clients reach both sides.
 real_network
 echo 4 >/proc/sys/net/ipv4/tcp_retries2 # In this network alone, a dead connection ends within seconds.

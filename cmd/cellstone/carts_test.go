@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -28,6 +29,12 @@ func TestCartsInEveryProtocol(t *testing.T) {
 	sh.ok("inventory", "create", "default", "--wait-remote=false")
 	sh.subtest("the command line", testCartCommands)
 	sh.subtest("a customer's keys", testCustomersKeys)
+	sh.subtest("orders are listed and changed", func(sh shell) {
+		testOrdersAreListed(sh)
+		testAnOrderChanges(sh)
+	})
+	sh.subtest("a catalogue", testACatalogueIsImported)
+	sh.subtest("stock is imported", testStockIsImported)
 	sh.subtest("JSON", testCartsInJSON)
 	sh.subtest("gRPC", testCartsInGRPC)
 	sh.subtest("Redis", testCartsInRedis)
@@ -68,6 +75,83 @@ func testCartCommands(sh shell) {
 	sh.run("cart", "place", id).exits(1).has(`{"reason": "cart_ended"}`)
 	sh.ok("stock", "add", "mug", "--by=-3")
 	sh.ok("stock", "get", "mug").has(`{"available": 0, "exact": true}`)
+}
+
+// testAnOrderChanges takes the inventory that testOrdersAreListed leaves, which has ten free mugs.
+func testAnOrderChanges(sh shell) {
+	in := func(args ...string) []string { return append(args, "--inventory=listed") }
+	id := sh.ok(in("cart", "new")...).object()["id"].(string)
+	placed := sh.insist(in("cart", "place", id, "mug=3", "--order=new")...).says("placed").object()
+	cursor := sh.ok(in("changes")...).object()["cursor"].(string)
+	tagged := strings.IndexByte(id, '/') + 10
+	sh.insist("get", "{"+id[:tagged]+"}"+id[tagged:], "--table=listed:archive")
+
+	ifPlaced := fmt.Sprintf("--if-version=%.0f", placed["version"])
+	sh.ok(in("cart", "update", id, "--order=shipped", "--final", ifPlaced)...).has(`{"order": "shipped", "final": true}`)
+	sh.run(in("cart", "update", id, "--order=void", ifPlaced)...).exits(1).has(`{"reason": "version_changed"}`)
+	sh.run(in("cart", "cancel", id)...).exits(1).has(`{"reason": "order_final"}`)
+	sh.run(in("cart", "update", id)...).fails(2, "bad_request")
+	sh.run(in("cart", "return", id, "mug=1")...).fails(2, "bad_usage")
+	sh.run(in("cart", "return", id, "mug=4", "--request-id=a")...).fails(2, "bad_request").says("3 were ordered")
+	sh.run(in("cart", "return", id, "mug=1", "--request-id=a", "--customer=82")...).fails(2, "wrong_customer")
+	sh.ok(in("cart", "return", id, "mug=1", "--request-id=a")...)
+	sh.ok(in("cart", "return", id, "mug=1", "--request-id=a")...).has(`{"duplicate": true}`)
+	sh.ok(in("cart", "return", id, "mug=1", "--request-id=b", "--no-restock")...).has(`{"returned": [{"quantity": 2}], "scrapped": [{"quantity": 1}]}`)
+	sh.ok(in("stock", "get", "mug")...).has(`{"available": 8}`)
+	sh.ok(in("changes", "--after="+cursor)...).
+		has(`{"changes": [{"value": "shipped"}, {"status": {"returned": [{"quantity": 1}]}}, {"status": {"scrapped": [{"quantity": 1}]}}]}`)
+}
+
+func testACatalogueIsImported(sh shell) {
+	file := sh.fileOf("catalogue.csv", "name,sku,price", "Mug,m-1,4.50")
+	sh.run("import", file, "--key-column=id").fails(2, "bad_file").says("no column is called")
+	sh.ok("import", file, "--key-column=sku").has(`{"rows": 1}`)
+	sh.ok("get", "m-1").has(`{"value": %q}`, `{"name":"Mug","price":"4.50"}`)
+}
+
+func testStockIsImported(sh shell) {
+	importOf := func(lines ...string) reply {
+		return sh.run("stock", "import", sh.fileOf("stock.csv", lines...), "--request-id=truck")
+	}
+	importOf("item,units,price", "jar,1,2").fails(2, "bad_file").says("price")
+	importOf("item,units", "jar,1", "lid,1.5").fails(2, "bad_file").says("line 3")
+	importOf("item,units", "jar,1", "a/b,1").fails(2, "bad_file").says("line 3")
+	importOf("item,units", "jar,1", "jar,2").fails(2, "bad_request").says("twice")
+	sh.run("stock", "get", "jar").fails(2, "unknown_item")
+	importOf("units,item", "30,jar", "0,lid").exits(0).has(`{"items": 2, "duplicate": false}`)
+	importOf("item,units", "lid,0", "jar,30").exits(0).has(`{"duplicate": true}`)
+	importOf("item,units", "jar,30", "tin,1").fails(2, "request_id_reused")
+	sh.ok("cart", "place", sh.newCart(), "jar=2")
+	sh.ok("stock", "get", "jar").has(`{"available": 28}`)
+}
+
+func testOrdersAreListed(sh shell) {
+	sh.ok("inventory", "create", "listed", "--keep=1s", "--wait-remote", "--feed=1h")
+	in := func(args ...string) []string { return append(args, "--inventory=listed") }
+	sh.ok(in("cart", "list")...).has(`{"carts": []}`)
+	sh.ok(in("stock", "add", "mug", "--by=11")...)
+	archived := sh.ok(in("cart", "new", "--customer=81", "--cell=west-1")...).object()["id"].(string)
+	placed := sh.insist(in("cart", "place", archived, "mug=3", "--order==1+1")...).object()["placed"].(string)
+	tagged := len("west-1/") + 9
+	sh.insist("get", "{"+archived[:tagged]+"}"+archived[tagged:], "--table=listed:archive")
+	held := sh.ok(in("cart", "new")...).object()["id"].(string)
+	sh.insist(in("cart", "hold", held, "mug=1")...)
+
+	sh.ok(in("cart", "list", "--since=1h")...).has(`{"carts": [{}, {}]}`)
+	sh.ok(in("cart", "list", "--state=held")...).has(`{"carts": [{"id": %q, "state": "held"}]}`, held)
+	sh.ok(in("cart", "list", "--customer=81", "--since="+placed)...).has(`{"carts": [{"id": %q, "placed": %q}]}`, archived, placed)
+	sh.ok(in("cart", "list", "--until="+placed)...).has(`{"carts": []}`)
+	sh.run(in("cart", "list", "--state=lost")...).fails(2, "bad_request")
+	sh.run(in("cart", "list", "--since=2200-01-01")...).fails(2, "bad_request").says("future")
+	file := sh.fileOf("orders.csv")
+	sh.ok(in("cart", "export", file, "--state=placed")...).has(`{"carts": 1}`)
+	if text, err := os.ReadFile(file); err != nil || !strings.HasSuffix(string(text), ",[],[],'=1+1,yes\n") {
+		sh.t.Errorf("the export is %q: %v", text, err)
+	}
+
+	cursor := sh.ok(in("changes", "--scan-first")...).has(`{"changes": [{"scanned": true}, {"scanned": true}]}`).says(archived).object()["cursor"].(string)
+	sh.ok(in("cart", "cancel", archived)...)
+	sh.ok(in("changes", "--scan-first", "--after="+cursor)...).has(`{"changes": [{"key": %q, "state": "canceled", "value": "=1+1"}]}`, archived)
 }
 
 func testCustomersKeys(sh shell) {
@@ -114,6 +198,7 @@ func testCartsInJSON(sh shell) {
 		return reply{t: sh.t, args: []string{method, body}, exit: resp.StatusCode, stdout: string(answer)}
 	}
 	post("InventoryService/AddStock", `{"item": "pen", "by": 3}`).exits(200).has(`{"applied": true}`)
+	post("InventoryService/ImportStock", `{"lines": [{"item": "nib", "quantity": 3}], "request_id": "van"}`).has(`{"duplicate": false}`)
 	id := post("InventoryService/NewCartId", `{}`).says("west-1/").object()["id"]
 	const pens = `{"id": %q, "lines": [{"item": "pen", "quantity": %d}]}`
 	post("InventoryService/AddStock", `{"item": "pen"}`).exits(400).says("needs by")
@@ -128,6 +213,11 @@ func testCartsInJSON(sh shell) {
 	post("InventoryService/Place", `{"id": %q, "order_bytes": "/w=="}`, id).has(`{"state": "placed", "order_bytes": "/w==", "lines": [{"quantity": "2"}]}`)
 	post("InventoryService/GetStock", `{"item": "pen"}`).has(`{"available": "1"}`)
 	post("InventoryService/AddStock", `{"item": "pen", "by": -2}`).has(`{"applied": false, "reason": "sold_out", "available": "1"}`)
+	const onePen = `{"id": %q, "lines": [{"item": "pen", "quantity": 1}], "request_id": %q}`
+	post("InventoryService/Return", onePen, id, "").exits(400).says("request id")
+	post("InventoryService/Return", onePen, id, "r").has(`{"state": "placed", "status": {"returned": [{"quantity": "1"}], "final": false}}`)
+	post("InventoryService/Update", `{"id": %q, "order": "x", "if_version": 1}`, id).has(`{"applied": false, "reason": "version_changed"}`)
+	post("InventoryService/Update", `{"id": %q, "order": ""}`, id).has(`{"applied": true, "duplicate": false, "order": ""}`)
 	post("InventoryService/Cancel", `{"id": %q}`, id).has(`{"state": "canceled"}`)
 
 	id = post("InventoryService/NewCartId", `{"customer": "81", "cell": "east-1"}`).says("east-1/").object()["id"]
@@ -140,6 +230,8 @@ func testCartsInJSON(sh shell) {
 		post("InventoryService/"+method, `{"id": %q, "customer": "82"}`, id).exits(400).says("not made for")
 		post("InventoryService/"+method, `{"id": %q, "customer": ""}`, id).exits(400).says("a customer's name")
 	}
+	post("InventoryService/ListCarts", `{"customer": "81", "state": "placed"}`).says(id.(string))
+	post("InventoryService/ListCarts", `{"customer": ""}`).exits(400)
 	post("InventoryService/GetKey", `{"customer": "81", "cell": "east-1", "key": "pens"}`).has(`{"item": {"found": true, "value": "1"}}`)
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 )
 
-// A deployment follows docs/deploy.md, with processes for machines.
+// A deployment follows docs/operations/deploy.md, with processes for machines.
 type deployment struct {
 	shell
 	folder      string
@@ -83,7 +83,13 @@ func TestAFleetComesUpFromOneDescriptionAndGrows(t *testing.T) {
 	d.up(2, 6)
 	sh.insist("token", "revoke", "first-nodes")
 	d.addCell("north")
-	d.up(3, 9).insist("get", "hello").has(`{"value": "world"}`)
+	sh = d.up(3, 9)
+	sh.insist("get", "hello").has(`{"value": "world"}`)
+
+	for _, domain := range []string{"a", "b", "c"} {
+		d.running["east-"+domain].end(syscall.SIGKILL)
+	}
+	sh.insist("events") // The addresses that `fleet up` gave outlast the first cell.
 }
 
 func TestADescribedCellThatLostItsDisksIsNotFoundedAgain(t *testing.T) {

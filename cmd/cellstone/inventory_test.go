@@ -66,6 +66,42 @@ func TestAnInventorySurvivesRestoresIntoOtherShapes(t *testing.T) {
 	sh.ok("stock", "get", "mug").has(`{"available": 95}`)
 }
 
+// The setting is changed several times first, so that the backup's shards have a later revision of it than the new fleet's.
+func TestARestoredInventoryIsDurableAgain(t *testing.T) {
+	t.Parallel()
+	sh, dir := newFleet(t, "--cells=2", "--nodes=3", "--batch=0"), t.TempDir()
+	sh.ok("inventory", "create", "default")
+	for _, durable := range []string{"true", "false", "true"} {
+		sh.ok("inventory", "alter", "default", "--wait-remote="+durable)
+	}
+	sh.ok("stock", "add", "mug", "--by=100")
+	place := func(line string) string {
+		east, token := sh.listenerIn("east-1")
+		id := sh.ok("cart", "new", "--addr="+east, "--token="+token).says("east-1/").object()["id"].(string)
+		sh.insist("cart", "place", id, line)
+		return id
+	}
+	before := place("mug=1")
+	sh.ok("backup", "create", dir)
+	sh.ok("dev", "down")
+
+	sh = newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	sh.ok("backup", "restore", dir)
+	sh.ok("inventory", "list").has(`{"inventories": [{"name": "default", "wait_remote": true}]}`)
+	sh.ok("inventory", "alter", "default", "--wait-remote") // It returns once every shard has the setting.
+	after := place("mug=2")
+	sh.ok("dev", "kill", "east-1")
+	sh.insist("cell", "failover", "east-1", "--max-loss=1h")
+	sh.eventually("the shard has reopened", func() bool {
+		count := sh.run("stock", "get", "mug")
+		return count.exit == 0 && count.object()["exact"] == true
+	})
+	sh.ok("stock", "get", "mug").has(`{"available": 97}`)
+	for _, id := range []string{before, after} {
+		sh.ok("cart", "get", id).has(`{"state": "placed"}`)
+	}
+}
+
 func TestBenchOfCarts(t *testing.T) {
 	t.Parallel()
 	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")

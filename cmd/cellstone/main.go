@@ -1,5 +1,5 @@
 // Cellstone is the one program: a node, its command line, and local fleets.
-// docs/cli.md describes it.
+// docs/reference/cli.md describes it.
 package main
 
 import (

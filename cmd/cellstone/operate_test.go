@@ -231,7 +231,7 @@ func (sh shell) awaitGivenUp() {
 	})
 }
 
-// While the trusted nodes are down, nothing tells the others of the trust; see journal/935. Then one trusted node starts,
+// While the trusted nodes are down, nothing tells the others of the trust; see journal/bugs/935. Then one trusted node starts,
 // which has no majority of anything.
 func TestAMajorityThatWasGivenUpStopsForGoodOnceItMeetsATrustedNode(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,7 @@ func TestTheExamplesRunAsTheyAreWritten(t *testing.T) {
 }
 
 func curlExample(sh shell) {
-	script, _ := section(sh.t, "../../docs/other-languages.md", "First calls")
+	script, _ := section(sh.t, "../../docs/applications/other-languages.md", "First calls")
 	sh.script(filepath.Dir(fleettest.Binary(sh.t)), script, func(out string) bool {
 		return strings.Contains(strings.ReplaceAll(out, " ", ""), `"applied":true,"value":"10"`) && strings.HasSuffix(out, "1\n7\n")
 	})

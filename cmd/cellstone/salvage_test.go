@@ -21,7 +21,7 @@ import (
 
 // runbookSteps returns the three scripts with which the runbook lists, reconciles and forgets dropped writes.
 func runbookSteps(t *testing.T) (list, reconcile, forget string) {
-	text, err := os.ReadFile("../../docs/runbook.md")
+	text, err := os.ReadFile("../../docs/operations/salvage.md")
 	_, body, _ := strings.Cut(string(text), "\n## Reconciling salvaged orders\n")
 	body, _, _ = strings.Cut(body, "\n## ")
 	blocks := strings.Split(body, "```sh\n")[1:]

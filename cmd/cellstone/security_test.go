@@ -74,7 +74,7 @@ func spareAddrs(t *testing.T, count int) []string {
 	return addrs
 }
 
-// TestASecureCellByHand follows docs/deploy.md.
+// TestASecureCellByHand follows docs/operations/deploy.md.
 func TestASecureCellByHand(t *testing.T) {
 	t.Parallel()
 	addrs := spareAddrs(t, 4)

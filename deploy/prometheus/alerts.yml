@@ -1,4 +1,4 @@
-# Alerts for Cellstone. docs/monitoring.md says how to scrape it.
+# Alerts for Cellstone. docs/operations/monitoring.md says how to scrape it.
 #
 # Several nodes report on the whole fleet. A rule believes the one with the best
 # news, so that one node which is cut off raises no alarm about the others.

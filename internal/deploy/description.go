@@ -1,5 +1,5 @@
 // Package deploy brings a fleet up from one description. It turns the description into each node's settings, keeps the
-// fleet's secrets in a folder on the operator's workstation, and founds the cells. docs/deploy.md is the guide.
+// fleet's secrets in a folder on the operator's workstation, and founds the cells. docs/operations/deploy.md is the guide.
 package deploy
 
 import (
@@ -65,6 +65,18 @@ func Addrs(cells ...Cell) (addrs []string) {
 	for _, c := range cells {
 		for _, node := range c.Nodes {
 			addrs = append(addrs, node.Addr)
+		}
+	}
+	return addrs
+}
+
+// Seeds returns the addresses to give a client: three of the first cell, which is where its carts go, and one of each other cell.
+// So a client can still start when any one machine, cell or region is lost.
+func Seeds(cells []Cell) []string {
+	addrs := Addrs(cells[0])[:replicas]
+	for _, c := range cells[1:] {
+		if !c.isDirectory() {
+			addrs = append(addrs, c.Nodes[0].Addr)
 		}
 	}
 	return addrs

@@ -35,7 +35,7 @@ type Folder struct {
 	record
 }
 
-// A record is the folder's own file. docs/formats/tokens.md describes it.
+// A record is the folder's own file. internal/auth/access/FORMAT.md describes it.
 type record struct {
 	Format      int       `json:"format"`
 	AdminToken  string    `json:"admin_token"` // Empty until the folder is prepared.

@@ -30,13 +30,15 @@ type ChangesRequest struct {
 	Inventory string `protobuf:"bytes,2,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// From the last response. If it is empty, the feed starts now.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// With no cursor: list the table's rows before their changes, with no gap between the two.
+	// With no cursor: list the table's rows, or the inventory's carts, before their changes, with no gap between the two.
 	ScanFirst bool `protobuf:"varint,4,opt,name=scan_first,json=scanFirst,proto3" json:"scan_first,omitempty"`
 	// How long to wait if nothing has changed, up to 30 s. If unset, the call does not wait.
 	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Divide the table's tags into so many shares, and read only one, numbered from 0.
-	Share         int32 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
-	Shares        int32 `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
+	Share  int32 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
+	Shares int32 `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
+	// With no cursor: start at this time in the past. The call fails with cursor_too_old if the feed does not reach back so far.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *ChangesRequest) GetShares() int32 {
 		return x.Shares
 	}
 	return 0
+}
+
+func (x *ChangesRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
 }
 
 type ChangesResponse struct {
@@ -212,8 +221,9 @@ type Change struct {
 	Epoch    uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Position string `protobuf:"bytes,11,opt,name=position,proto3" json:"position,omitempty"`
 	// Only an inventory's feed has these. See CartResponse.
-	State         *string `protobuf:"bytes,12,opt,name=state,proto3,oneof" json:"state,omitempty"`
-	Lines         []*Line `protobuf:"bytes,13,rep,name=lines,proto3" json:"lines,omitempty"`
+	State         *string      `protobuf:"bytes,12,opt,name=state,proto3,oneof" json:"state,omitempty"`
+	Lines         []*Line      `protobuf:"bytes,13,rep,name=lines,proto3" json:"lines,omitempty"`
+	Status        *OrderStatus `protobuf:"bytes,14,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +349,13 @@ func (x *Change) GetLines() []*Line {
 	return nil
 }
 
+func (x *Change) GetStatus() *OrderStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 // DroppedChanges says that a failover has undone some changes that were delivered: those whose position is from first
 // to last, and whose (epoch, version) is greater than (after_epoch, after_version). Read their keys again.
 type DroppedChanges struct {
@@ -413,7 +430,7 @@ var File_cellstone_v1_feed_proto protoreflect.FileDescriptor
 
 const file_cellstone_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x17cellstone/v1/feed.proto\x12\fcellstone.v1\x1a\x1ccellstone/v1/inventory.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd8\x01\n" +
+	"\x17cellstone/v1/feed.proto\x12\fcellstone.v1\x1a\x1ccellstone/v1/inventory.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x02\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tinventory\x18\x02 \x01(\tR\tinventory\x12\x16\n" +
@@ -422,12 +439,13 @@ const file_cellstone_v1_feed_proto_rawDesc = "" +
 	"scan_first\x18\x04 \x01(\bR\tscanFirst\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
 	"\x05share\x18\x06 \x01(\x05R\x05share\x12\x16\n" +
-	"\x06shares\x18\a \x01(\x05R\x06shares\"\xa5\x01\n" +
+	"\x06shares\x18\a \x01(\x05R\x06shares\x120\n" +
+	"\x05since\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xa5\x01\n" +
 	"\x0fChangesResponse\x126\n" +
 	"\adropped\x18\x01 \x03(\v2\x1c.cellstone.v1.DroppedChangesR\adropped\x12.\n" +
 	"\achanges\x18\x02 \x03(\v2\x14.cellstone.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\xd1\x03\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\x84\x04\n" +
 	"\x06Change\x12\x15\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x88\x01\x01\x12 \n" +
 	"\tkey_bytes\x18\x02 \x01(\fH\x01R\bkeyBytes\x88\x01\x01\x12\x19\n" +
@@ -443,7 +461,8 @@ const file_cellstone_v1_feed_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\v \x01(\tR\bposition\x12\x19\n" +
 	"\x05state\x18\f \x01(\tH\x04R\x05state\x88\x01\x01\x12(\n" +
-	"\x05lines\x18\r \x03(\v2\x12.cellstone.v1.LineR\x05linesB\x06\n" +
+	"\x05lines\x18\r \x03(\v2\x12.cellstone.v1.LineR\x05lines\x121\n" +
+	"\x06status\x18\x0e \x01(\v2\x19.cellstone.v1.OrderStatusR\x06statusB\x06\n" +
 	"\x04_keyB\f\n" +
 	"\n" +
 	"_key_bytesB\b\n" +
@@ -480,20 +499,23 @@ var file_cellstone_v1_feed_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 4: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 	(*Line)(nil),                  // 6: cellstone.v1.Line
+	(*OrderStatus)(nil),           // 7: cellstone.v1.OrderStatus
 }
 var file_cellstone_v1_feed_proto_depIdxs = []int32{
 	4, // 0: cellstone.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
-	3, // 1: cellstone.v1.ChangesResponse.dropped:type_name -> cellstone.v1.DroppedChanges
-	2, // 2: cellstone.v1.ChangesResponse.changes:type_name -> cellstone.v1.Change
-	5, // 3: cellstone.v1.Change.expires:type_name -> google.protobuf.Timestamp
-	6, // 4: cellstone.v1.Change.lines:type_name -> cellstone.v1.Line
-	0, // 5: cellstone.v1.FeedService.Changes:input_type -> cellstone.v1.ChangesRequest
-	1, // 6: cellstone.v1.FeedService.Changes:output_type -> cellstone.v1.ChangesResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: cellstone.v1.ChangesRequest.since:type_name -> google.protobuf.Timestamp
+	3, // 2: cellstone.v1.ChangesResponse.dropped:type_name -> cellstone.v1.DroppedChanges
+	2, // 3: cellstone.v1.ChangesResponse.changes:type_name -> cellstone.v1.Change
+	5, // 4: cellstone.v1.Change.expires:type_name -> google.protobuf.Timestamp
+	6, // 5: cellstone.v1.Change.lines:type_name -> cellstone.v1.Line
+	7, // 6: cellstone.v1.Change.status:type_name -> cellstone.v1.OrderStatus
+	0, // 7: cellstone.v1.FeedService.Changes:input_type -> cellstone.v1.ChangesRequest
+	1, // 8: cellstone.v1.FeedService.Changes:output_type -> cellstone.v1.ChangesResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_feed_proto_init() }

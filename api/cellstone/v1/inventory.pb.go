@@ -186,7 +186,7 @@ type HoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// From 1 to 20, each with another item.
+	// From 1 to 100, each with another item.
 	Lines []*Line `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
 	// Unset for 10 minutes.
 	HoldFor *durationpb.Duration `protobuf:"bytes,4,opt,name=hold_for,json=holdFor,proto3" json:"hold_for,omitempty"`
@@ -446,6 +446,208 @@ func (x *CancelRequest) GetOps() []*Op {
 	return nil
 }
 
+type ReturnRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// At least one, with no more units than the order has left.
+	Lines []*Line `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
+	// Required. A repeat with the same id and request_id changes nothing, however late.
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The units are not sold again.
+	NoRestock bool `protobuf:"varint,5,opt,name=no_restock,json=noRestock,proto3" json:"no_restock,omitempty"`
+	// As for Cancel.
+	WaitRemote bool `protobuf:"varint,6,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// As for Hold.
+	Customer      *string `protobuf:"bytes,7,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnRequest) Reset() {
+	*x = ReturnRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnRequest) ProtoMessage() {}
+
+func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnRequest.ProtoReflect.Descriptor instead.
+func (*ReturnRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReturnRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *ReturnRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReturnRequest) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *ReturnRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ReturnRequest) GetNoRestock() bool {
+	if x != nil {
+		return x.NoRestock
+	}
+	return false
+}
+
+func (x *ReturnRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
+}
+
+func (x *ReturnRequest) GetCustomer() string {
+	if x != nil && x.Customer != nil {
+		return *x.Customer
+	}
+	return ""
+}
+
+type UpdateRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The new text. Set at most one of these.
+	Order      *string `protobuf:"bytes,3,opt,name=order,proto3,oneof" json:"order,omitempty"`
+	OrderBytes []byte  `protobuf:"bytes,4,opt,name=order_bytes,json=orderBytes,proto3,oneof" json:"order_bytes,omitempty"`
+	// The order can no longer be canceled. It can still be returned, and have its text replaced.
+	Final bool `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
+	// If set, the order must have this version.
+	IfVersion *int64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// As for Cancel.
+	WaitRemote bool `protobuf:"varint,7,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	// As for Hold.
+	Customer      *string `protobuf:"bytes,8,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRequest) Reset() {
+	*x = UpdateRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRequest) ProtoMessage() {}
+
+func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UpdateRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetOrder() string {
+	if x != nil && x.Order != nil {
+		return *x.Order
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetOrderBytes() []byte {
+	if x != nil {
+		return x.OrderBytes
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetIfVersion() int64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetCustomer() string {
+	if x != nil && x.Customer != nil {
+		return *x.Customer
+	}
+	return ""
+}
+
 type GetKeyRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -461,7 +663,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +675,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[6]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +688,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{6}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetKeyRequest) GetInventory() string {
@@ -533,7 +735,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +747,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[7]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +760,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{7}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetKeyResponse) GetItem() *Item {
@@ -580,7 +782,7 @@ type GetCartRequest struct {
 
 func (x *GetCartRequest) Reset() {
 	*x = GetCartRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +794,7 @@ func (x *GetCartRequest) String() string {
 func (*GetCartRequest) ProtoMessage() {}
 
 func (x *GetCartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[8]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +807,7 @@ func (x *GetCartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCartRequest.ProtoReflect.Descriptor instead.
 func (*GetCartRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{8}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCartRequest) GetInventory() string {
@@ -629,6 +831,157 @@ func (x *GetCartRequest) GetCustomer() string {
 	return ""
 }
 
+type ListCartsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// If set, only the carts in this state.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// If set, only those from since, and before until. A cart's time is that of its placing, or else of its id.
+	Since *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// If set, only those whose ids were made for this customer.
+	Customer *string `protobuf:"bytes,5,opt,name=customer,proto3,oneof" json:"customer,omitempty"`
+	// From the last response, with the same filter. Empty for the first page.
+	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The most carts in the page, up to 1,000. Unset for 100.
+	Limit         int32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCartsRequest) Reset() {
+	*x = ListCartsRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCartsRequest) ProtoMessage() {}
+
+func (x *ListCartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCartsRequest.ProtoReflect.Descriptor instead.
+func (*ListCartsRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListCartsRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ListCartsRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *ListCartsRequest) GetCustomer() string {
+	if x != nil && x.Customer != nil {
+		return *x.Customer
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListCartsRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListCartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There may be none before the end.
+	Carts []*CartResponse `protobuf:"bytes,1,rep,name=carts,proto3" json:"carts,omitempty"`
+	// Empty after the last page.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCartsResponse) Reset() {
+	*x = ListCartsResponse{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCartsResponse) ProtoMessage() {}
+
+func (x *ListCartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCartsResponse.ProtoReflect.Descriptor instead.
+func (*ListCartsResponse) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListCartsResponse) GetCarts() []*CartResponse {
+	if x != nil {
+		return x.Carts
+	}
+	return nil
+}
+
+func (x *ListCartsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // A CartResponse is a cart as a call found or left it, or the reason why the call did nothing.
 type CartResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -647,20 +1000,22 @@ type CartResponse struct {
 	Duplicate bool `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// After GetCart: the cart's cell was failed over, and later changes may be missing until its shard reopens.
 	ShardClosed *bool `protobuf:"varint,9,opt,name=shard_closed,json=shardClosed,proto3,oneof" json:"shard_closed,omitempty"`
-	// If not applied: "sold_out", "cart_ended", "condition_failed", or after GetCart "cart_not_found".
+	// If not applied: "sold_out", "cart_ended", "cart_not_found", "order_final", "version_changed" or "condition_failed".
 	Reason *string `protobuf:"bytes,10,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	// If sold out: the item, and how many of its units are in no cart.
 	Item      *string `protobuf:"bytes,11,opt,name=item,proto3,oneof" json:"item,omitempty"`
 	Available *int64  `protobuf:"varint,12,opt,name=available,proto3,oneof" json:"available,omitempty"`
 	// If a condition failed: the index of its op.
-	FailedOp      *int32 `protobuf:"varint,13,opt,name=failed_op,json=failedOp,proto3,oneof" json:"failed_op,omitempty"`
+	FailedOp *int32 `protobuf:"varint,13,opt,name=failed_op,json=failedOp,proto3,oneof" json:"failed_op,omitempty"`
+	// Set once the cart has been placed.
+	Status        *OrderStatus `protobuf:"bytes,14,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CartResponse) Reset() {
 	*x = CartResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +1027,7 @@ func (x *CartResponse) String() string {
 func (*CartResponse) ProtoMessage() {}
 
 func (x *CartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[9]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +1040,7 @@ func (x *CartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartResponse.ProtoReflect.Descriptor instead.
 func (*CartResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{9}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CartResponse) GetId() string {
@@ -779,6 +1134,93 @@ func (x *CartResponse) GetFailedOp() int32 {
 	return 0
 }
 
+func (x *CartResponse) GetStatus() *OrderStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// An OrderStatus is what has become of a cart since it was placed.
+type OrderStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Placed *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=placed,proto3" json:"placed,omitempty"`
+	// It rises with each change.
+	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The order cannot be canceled.
+	Final bool `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
+	// The sum of its returns, and the part of those that was not restocked.
+	Returned      []*Line `protobuf:"bytes,4,rep,name=returned,proto3" json:"returned,omitempty"`
+	Scrapped      []*Line `protobuf:"bytes,5,rep,name=scrapped,proto3" json:"scrapped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderStatus) Reset() {
+	*x = OrderStatus{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStatus) ProtoMessage() {}
+
+func (x *OrderStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
+func (*OrderStatus) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OrderStatus) GetPlaced() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Placed
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *OrderStatus) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *OrderStatus) GetReturned() []*Line {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+func (x *OrderStatus) GetScrapped() []*Line {
+	if x != nil {
+		return x.Scrapped
+	}
+	return nil
+}
+
 type AddStockRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -793,7 +1235,7 @@ type AddStockRequest struct {
 
 func (x *AddStockRequest) Reset() {
 	*x = AddStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1247,7 @@ func (x *AddStockRequest) String() string {
 func (*AddStockRequest) ProtoMessage() {}
 
 func (x *AddStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[10]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1260,7 @@ func (x *AddStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStockRequest.ProtoReflect.Descriptor instead.
 func (*AddStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{10}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddStockRequest) GetInventory() string {
@@ -862,7 +1304,7 @@ type AddStockResponse struct {
 
 func (x *AddStockResponse) Reset() {
 	*x = AddStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1316,7 @@ func (x *AddStockResponse) String() string {
 func (*AddStockResponse) ProtoMessage() {}
 
 func (x *AddStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[11]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1329,7 @@ func (x *AddStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStockResponse.ProtoReflect.Descriptor instead.
 func (*AddStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{11}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddStockResponse) GetApplied() bool {
@@ -918,6 +1360,113 @@ func (x *AddStockResponse) GetAvailable() int64 {
 	return 0
 }
 
+type ImportStockRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inventory string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// From 1 to 1,000, each with another item. A quantity of 0 creates the item.
+	Lines []*Line `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	// Required. For seven days, a repeat adds nothing twice, and one with other lines is refused. So give each part of a larger import its own.
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportStockRequest) Reset() {
+	*x = ImportStockRequest{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStockRequest) ProtoMessage() {}
+
+func (x *ImportStockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStockRequest.ProtoReflect.Descriptor instead.
+func (*ImportStockRequest) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ImportStockRequest) GetInventory() string {
+	if x != nil {
+		return x.Inventory
+	}
+	return ""
+}
+
+func (x *ImportStockRequest) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *ImportStockRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type ImportStockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An earlier call had the request id, so this one added only what that had not.
+	Duplicate     bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportStockResponse) Reset() {
+	*x = ImportStockResponse{}
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStockResponse) ProtoMessage() {}
+
+func (x *ImportStockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStockResponse.ProtoReflect.Descriptor instead.
+func (*ImportStockResponse) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ImportStockResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 type GetStockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inventory     string                 `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
@@ -928,7 +1477,7 @@ type GetStockRequest struct {
 
 func (x *GetStockRequest) Reset() {
 	*x = GetStockRequest{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1489,7 @@ func (x *GetStockRequest) String() string {
 func (*GetStockRequest) ProtoMessage() {}
 
 func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[12]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1502,7 @@ func (x *GetStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockRequest.ProtoReflect.Descriptor instead.
 func (*GetStockRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{12}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStockRequest) GetInventory() string {
@@ -983,7 +1532,7 @@ type GetStockResponse struct {
 
 func (x *GetStockResponse) Reset() {
 	*x = GetStockResponse{}
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1544,7 @@ func (x *GetStockResponse) String() string {
 func (*GetStockResponse) ProtoMessage() {}
 
 func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_inventory_proto_msgTypes[13]
+	mi := &file_cellstone_v1_inventory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1557,7 @@ func (x *GetStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStockResponse.ProtoReflect.Descriptor instead.
 func (*GetStockResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{13}
+	return file_cellstone_v1_inventory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStockResponse) GetAvailable() int64 {
@@ -1073,6 +1622,34 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"waitRemote\x12\x1f\n" +
 	"\bcustomer\x18\x04 \x01(\tH\x00R\bcustomer\x88\x01\x01\x12\"\n" +
 	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03opsB\v\n" +
+	"\t_customer\"\xf4\x01\n" +
+	"\rReturnRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12(\n" +
+	"\x05lines\x18\x03 \x03(\v2\x12.cellstone.v1.LineR\x05lines\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1d\n" +
+	"\n" +
+	"no_restock\x18\x05 \x01(\bR\tnoRestock\x12\x1f\n" +
+	"\vwait_remote\x18\x06 \x01(\bR\n" +
+	"waitRemote\x12\x1f\n" +
+	"\bcustomer\x18\a \x01(\tH\x00R\bcustomer\x88\x01\x01B\v\n" +
+	"\t_customer\"\xb0\x02\n" +
+	"\rUpdateRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
+	"\x05order\x18\x03 \x01(\tH\x00R\x05order\x88\x01\x01\x12$\n" +
+	"\vorder_bytes\x18\x04 \x01(\fH\x01R\n" +
+	"orderBytes\x88\x01\x01\x12\x14\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\x12\"\n" +
+	"\n" +
+	"if_version\x18\x06 \x01(\x03H\x02R\tifVersion\x88\x01\x01\x12\x1f\n" +
+	"\vwait_remote\x18\a \x01(\bR\n" +
+	"waitRemote\x12\x1f\n" +
+	"\bcustomer\x18\b \x01(\tH\x03R\bcustomer\x88\x01\x01B\b\n" +
+	"\x06_orderB\x0e\n" +
+	"\f_order_bytesB\r\n" +
+	"\v_if_versionB\v\n" +
 	"\t_customer\"\x8c\x01\n" +
 	"\rGetKeyRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x1a\n" +
@@ -1086,7 +1663,19 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
 	"\bcustomer\x18\x03 \x01(\tH\x00R\bcustomer\x88\x01\x01B\v\n" +
-	"\t_customer\"\x8b\x04\n" +
+	"\t_customer\"\x86\x02\n" +
+	"\x10ListCartsRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1f\n" +
+	"\bcustomer\x18\x05 \x01(\tH\x00R\bcustomer\x88\x01\x01\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\a \x01(\x05R\x05limitB\v\n" +
+	"\t_customer\"]\n" +
+	"\x11ListCartsResponse\x120\n" +
+	"\x05carts\x18\x01 \x03(\v2\x1a.cellstone.v1.CartResponseR\x05carts\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xbe\x04\n" +
 	"\fCartResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x14\n" +
@@ -1102,7 +1691,8 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	" \x01(\tH\x03R\x06reason\x88\x01\x01\x12\x17\n" +
 	"\x04item\x18\v \x01(\tH\x04R\x04item\x88\x01\x01\x12!\n" +
 	"\tavailable\x18\f \x01(\x03H\x05R\tavailable\x88\x01\x01\x12 \n" +
-	"\tfailed_op\x18\r \x01(\x05H\x06R\bfailedOp\x88\x01\x01B\b\n" +
+	"\tfailed_op\x18\r \x01(\x05H\x06R\bfailedOp\x88\x01\x01\x121\n" +
+	"\x06status\x18\x0e \x01(\v2\x19.cellstone.v1.OrderStatusR\x06statusB\b\n" +
 	"\x06_orderB\x0e\n" +
 	"\f_order_bytesB\x0f\n" +
 	"\r_shard_closedB\t\n" +
@@ -1111,7 +1701,13 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\n" +
 	"_availableB\f\n" +
 	"\n" +
-	"_failed_op\"~\n" +
+	"_failed_op\"\xd1\x01\n" +
+	"\vOrderStatus\x122\n" +
+	"\x06placed\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06placed\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
+	"\x05final\x18\x03 \x01(\bR\x05final\x12.\n" +
+	"\breturned\x18\x04 \x03(\v2\x12.cellstone.v1.LineR\breturned\x12.\n" +
+	"\bscrapped\x18\x05 \x03(\v2\x12.cellstone.v1.LineR\bscrapped\"~\n" +
 	"\x0fAddStockRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\tR\x04item\x12\x13\n" +
@@ -1126,22 +1722,33 @@ const file_cellstone_v1_inventory_proto_rawDesc = "" +
 	"\tavailable\x18\x04 \x01(\x03H\x01R\tavailable\x88\x01\x01B\t\n" +
 	"\a_reasonB\f\n" +
 	"\n" +
-	"_available\"C\n" +
+	"_available\"{\n" +
+	"\x12ImportStockRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x01(\tR\tinventory\x12(\n" +
+	"\x05lines\x18\x02 \x03(\v2\x12.cellstone.v1.LineR\x05lines\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"3\n" +
+	"\x13ImportStockResponse\x12\x1c\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"C\n" +
 	"\x0fGetStockRequest\x12\x1c\n" +
 	"\tinventory\x18\x01 \x01(\tR\tinventory\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\tR\x04item\"h\n" +
 	"\x10GetStockResponse\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x03R\tavailable\x12\x14\n" +
 	"\x05exact\x18\x02 \x01(\bR\x05exact\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\xc3\x04\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable2\xeb\x06\n" +
 	"\x10InventoryService\x12L\n" +
 	"\tNewCartId\x12\x1e.cellstone.v1.NewCartIdRequest\x1a\x1f.cellstone.v1.NewCartIdResponse\x12=\n" +
 	"\x04Hold\x12\x19.cellstone.v1.HoldRequest\x1a\x1a.cellstone.v1.CartResponse\x12?\n" +
 	"\x05Place\x12\x1a.cellstone.v1.PlaceRequest\x1a\x1a.cellstone.v1.CartResponse\x12A\n" +
-	"\x06Cancel\x12\x1b.cellstone.v1.CancelRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
-	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
+	"\x06Cancel\x12\x1b.cellstone.v1.CancelRequest\x1a\x1a.cellstone.v1.CartResponse\x12A\n" +
+	"\x06Return\x12\x1b.cellstone.v1.ReturnRequest\x1a\x1a.cellstone.v1.CartResponse\x12A\n" +
+	"\x06Update\x12\x1b.cellstone.v1.UpdateRequest\x1a\x1a.cellstone.v1.CartResponse\x12C\n" +
+	"\aGetCart\x12\x1c.cellstone.v1.GetCartRequest\x1a\x1a.cellstone.v1.CartResponse\x12L\n" +
+	"\tListCarts\x12\x1e.cellstone.v1.ListCartsRequest\x1a\x1f.cellstone.v1.ListCartsResponse\x12C\n" +
 	"\x06GetKey\x12\x1b.cellstone.v1.GetKeyRequest\x1a\x1c.cellstone.v1.GetKeyResponse\x12I\n" +
-	"\bAddStock\x12\x1d.cellstone.v1.AddStockRequest\x1a\x1e.cellstone.v1.AddStockResponse\x12I\n" +
+	"\bAddStock\x12\x1d.cellstone.v1.AddStockRequest\x1a\x1e.cellstone.v1.AddStockResponse\x12R\n" +
+	"\vImportStock\x12 .cellstone.v1.ImportStockRequest\x1a!.cellstone.v1.ImportStockResponse\x12I\n" +
 	"\bGetStock\x12\x1d.cellstone.v1.GetStockRequest\x1a\x1e.cellstone.v1.GetStockResponseB=Z;github.com/cellstone/cellstone/api/cellstone/v1;cellstonev1b\x06proto3"
 
 var (
@@ -1156,7 +1763,7 @@ func file_cellstone_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_cellstone_v1_inventory_proto_rawDescData
 }
 
-var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cellstone_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*Line)(nil),                  // 0: cellstone.v1.Line
 	(*NewCartIdRequest)(nil),      // 1: cellstone.v1.NewCartIdRequest
@@ -1164,49 +1771,73 @@ var file_cellstone_v1_inventory_proto_goTypes = []any{
 	(*HoldRequest)(nil),           // 3: cellstone.v1.HoldRequest
 	(*PlaceRequest)(nil),          // 4: cellstone.v1.PlaceRequest
 	(*CancelRequest)(nil),         // 5: cellstone.v1.CancelRequest
-	(*GetKeyRequest)(nil),         // 6: cellstone.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),        // 7: cellstone.v1.GetKeyResponse
-	(*GetCartRequest)(nil),        // 8: cellstone.v1.GetCartRequest
-	(*CartResponse)(nil),          // 9: cellstone.v1.CartResponse
-	(*AddStockRequest)(nil),       // 10: cellstone.v1.AddStockRequest
-	(*AddStockResponse)(nil),      // 11: cellstone.v1.AddStockResponse
-	(*GetStockRequest)(nil),       // 12: cellstone.v1.GetStockRequest
-	(*GetStockResponse)(nil),      // 13: cellstone.v1.GetStockResponse
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*Op)(nil),                    // 15: cellstone.v1.Op
-	(*Item)(nil),                  // 16: cellstone.v1.Item
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*ReturnRequest)(nil),         // 6: cellstone.v1.ReturnRequest
+	(*UpdateRequest)(nil),         // 7: cellstone.v1.UpdateRequest
+	(*GetKeyRequest)(nil),         // 8: cellstone.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),        // 9: cellstone.v1.GetKeyResponse
+	(*GetCartRequest)(nil),        // 10: cellstone.v1.GetCartRequest
+	(*ListCartsRequest)(nil),      // 11: cellstone.v1.ListCartsRequest
+	(*ListCartsResponse)(nil),     // 12: cellstone.v1.ListCartsResponse
+	(*CartResponse)(nil),          // 13: cellstone.v1.CartResponse
+	(*OrderStatus)(nil),           // 14: cellstone.v1.OrderStatus
+	(*AddStockRequest)(nil),       // 15: cellstone.v1.AddStockRequest
+	(*AddStockResponse)(nil),      // 16: cellstone.v1.AddStockResponse
+	(*ImportStockRequest)(nil),    // 17: cellstone.v1.ImportStockRequest
+	(*ImportStockResponse)(nil),   // 18: cellstone.v1.ImportStockResponse
+	(*GetStockRequest)(nil),       // 19: cellstone.v1.GetStockRequest
+	(*GetStockResponse)(nil),      // 20: cellstone.v1.GetStockResponse
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*Op)(nil),                    // 22: cellstone.v1.Op
+	(*Item)(nil),                  // 23: cellstone.v1.Item
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
 }
 var file_cellstone_v1_inventory_proto_depIdxs = []int32{
 	0,  // 0: cellstone.v1.HoldRequest.lines:type_name -> cellstone.v1.Line
-	14, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
+	21, // 1: cellstone.v1.HoldRequest.hold_for:type_name -> google.protobuf.Duration
 	0,  // 2: cellstone.v1.PlaceRequest.lines:type_name -> cellstone.v1.Line
-	15, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
-	15, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
-	16, // 5: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
-	0,  // 6: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
-	17, // 7: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
-	1,  // 8: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
-	3,  // 9: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
-	4,  // 10: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
-	5,  // 11: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
-	8,  // 12: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
-	6,  // 13: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
-	10, // 14: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
-	12, // 15: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
-	2,  // 16: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
-	9,  // 17: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
-	9,  // 18: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
-	9,  // 19: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
-	9,  // 20: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
-	7,  // 21: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
-	11, // 22: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
-	13, // 23: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	22, // 3: cellstone.v1.PlaceRequest.ops:type_name -> cellstone.v1.Op
+	22, // 4: cellstone.v1.CancelRequest.ops:type_name -> cellstone.v1.Op
+	0,  // 5: cellstone.v1.ReturnRequest.lines:type_name -> cellstone.v1.Line
+	23, // 6: cellstone.v1.GetKeyResponse.item:type_name -> cellstone.v1.Item
+	24, // 7: cellstone.v1.ListCartsRequest.since:type_name -> google.protobuf.Timestamp
+	24, // 8: cellstone.v1.ListCartsRequest.until:type_name -> google.protobuf.Timestamp
+	13, // 9: cellstone.v1.ListCartsResponse.carts:type_name -> cellstone.v1.CartResponse
+	0,  // 10: cellstone.v1.CartResponse.lines:type_name -> cellstone.v1.Line
+	24, // 11: cellstone.v1.CartResponse.expires:type_name -> google.protobuf.Timestamp
+	14, // 12: cellstone.v1.CartResponse.status:type_name -> cellstone.v1.OrderStatus
+	24, // 13: cellstone.v1.OrderStatus.placed:type_name -> google.protobuf.Timestamp
+	0,  // 14: cellstone.v1.OrderStatus.returned:type_name -> cellstone.v1.Line
+	0,  // 15: cellstone.v1.OrderStatus.scrapped:type_name -> cellstone.v1.Line
+	0,  // 16: cellstone.v1.ImportStockRequest.lines:type_name -> cellstone.v1.Line
+	1,  // 17: cellstone.v1.InventoryService.NewCartId:input_type -> cellstone.v1.NewCartIdRequest
+	3,  // 18: cellstone.v1.InventoryService.Hold:input_type -> cellstone.v1.HoldRequest
+	4,  // 19: cellstone.v1.InventoryService.Place:input_type -> cellstone.v1.PlaceRequest
+	5,  // 20: cellstone.v1.InventoryService.Cancel:input_type -> cellstone.v1.CancelRequest
+	6,  // 21: cellstone.v1.InventoryService.Return:input_type -> cellstone.v1.ReturnRequest
+	7,  // 22: cellstone.v1.InventoryService.Update:input_type -> cellstone.v1.UpdateRequest
+	10, // 23: cellstone.v1.InventoryService.GetCart:input_type -> cellstone.v1.GetCartRequest
+	11, // 24: cellstone.v1.InventoryService.ListCarts:input_type -> cellstone.v1.ListCartsRequest
+	8,  // 25: cellstone.v1.InventoryService.GetKey:input_type -> cellstone.v1.GetKeyRequest
+	15, // 26: cellstone.v1.InventoryService.AddStock:input_type -> cellstone.v1.AddStockRequest
+	17, // 27: cellstone.v1.InventoryService.ImportStock:input_type -> cellstone.v1.ImportStockRequest
+	19, // 28: cellstone.v1.InventoryService.GetStock:input_type -> cellstone.v1.GetStockRequest
+	2,  // 29: cellstone.v1.InventoryService.NewCartId:output_type -> cellstone.v1.NewCartIdResponse
+	13, // 30: cellstone.v1.InventoryService.Hold:output_type -> cellstone.v1.CartResponse
+	13, // 31: cellstone.v1.InventoryService.Place:output_type -> cellstone.v1.CartResponse
+	13, // 32: cellstone.v1.InventoryService.Cancel:output_type -> cellstone.v1.CartResponse
+	13, // 33: cellstone.v1.InventoryService.Return:output_type -> cellstone.v1.CartResponse
+	13, // 34: cellstone.v1.InventoryService.Update:output_type -> cellstone.v1.CartResponse
+	13, // 35: cellstone.v1.InventoryService.GetCart:output_type -> cellstone.v1.CartResponse
+	12, // 36: cellstone.v1.InventoryService.ListCarts:output_type -> cellstone.v1.ListCartsResponse
+	9,  // 37: cellstone.v1.InventoryService.GetKey:output_type -> cellstone.v1.GetKeyResponse
+	16, // 38: cellstone.v1.InventoryService.AddStock:output_type -> cellstone.v1.AddStockResponse
+	18, // 39: cellstone.v1.InventoryService.ImportStock:output_type -> cellstone.v1.ImportStockResponse
+	20, // 40: cellstone.v1.InventoryService.GetStock:output_type -> cellstone.v1.GetStockResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_inventory_proto_init() }
@@ -1219,17 +1850,20 @@ func file_cellstone_v1_inventory_proto_init() {
 	file_cellstone_v1_inventory_proto_msgTypes[3].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[4].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[5].OneofWrappers = []any{}
-	file_cellstone_v1_inventory_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cellstone_v1_inventory_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[7].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cellstone_v1_inventory_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cellstone_v1_inventory_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellstone_v1_inventory_proto_rawDesc), len(file_cellstone_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,5 +1,5 @@
 // Package etcd runs three members of etcd, and is the best client for checkout
-// that we could write for them. docs/benchmark.md lists what it is given.
+// that we could write for them. internal/lab/workload/README.md lists what it is given.
 package etcd
 
 import (

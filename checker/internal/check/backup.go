@@ -9,7 +9,7 @@ import (
 	"github.com/cellstone/checker/internal/history"
 )
 
-// checkBackups holds each backup that was said to be whole to docs/backup.md.
+// checkBackups holds each backup that was said to be whole to docs/operations/backup.md.
 func (c *checker) checkBackups(all []*ledger, pasts []past, failovers []*failover) {
 	for _, n := range c.Notes {
 		_, rest, ok := strings.Cut(n.Command, "backup create ")

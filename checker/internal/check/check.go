@@ -92,7 +92,7 @@ func (c *checker) checkCalls() (byLedger [][]*history.Call, byRegister map[int][
 	return byLedger, byRegister
 }
 
-// mayMeetWrongTime reports whether docs/clocks.md lets a cell that has started ahead turn a call away. It may do so to a dated id.
+// mayMeetWrongTime reports whether docs/concepts/clocks.md lets a cell that has started ahead turn a call away. It may do so to a dated id.
 // Until the clocks are right it may say that it cannot tell an own id's age, and a call that times out may give the reason of another.
 func (c *checker) mayMeetWrongTime(call *history.Call) bool {
 	return call.IDFrom != "own" || call.End < c.End && (call.Code == "request_id_too_old" || call.End-call.Begin >= call.Limit)

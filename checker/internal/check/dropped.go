@@ -53,7 +53,7 @@ func (l *ledger) epochEndedBy(f *failover) (epoch uint64) {
 		case !call.Answered() || call.Kind == history.Remote || call.Cell != f.Cell:
 		case call.Begin < f.End:
 			epoch = max(epoch, call.Epoch)
-		case call.Epoch == epoch && !slices.ContainsFunc(l.dropped, func(d drop) bool { return d.by == f }):
+		case f.partial && call.Epoch == epoch && !slices.ContainsFunc(l.dropped, func(d drop) bool { return d.by == f }):
 			return 0
 		}
 	}
@@ -90,6 +90,9 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 		restored := c.setbackOf(cut.stream.Standby, d.Begin, copiedBy) != nil
 		waited := d.Wait || c.TableWaits()
 		if waited && c.adoptedInstead(cut.failover, cut.stream.Standby) {
+			if !c.expect("dropped-safe", !cut.endsWhole) {
+				c.fail("dropped-safe", "%v had waited, and status still called the failover whole after the adoption", d.Call)
+			}
 			continue
 		}
 		if !c.expect("dropped-safe", !waited || !cut.Whole) {
@@ -109,7 +112,7 @@ func (c *checker) adoptedInstead(f *failover, heir string) bool {
 			strings.Contains(n.Command, "cell adopt "+heir))
 	})
 	return i >= 0 && strings.Contains(c.Notes[i].Command, "cell adopt ") &&
-		slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.at > f.Begin && s.at < c.Notes[i].Begin })
+		slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.cell != f.Cell && s.at > f.Begin && s.at < c.Notes[i].Begin })
 }
 
 func (c *checker) checkCut(cut *cut) {

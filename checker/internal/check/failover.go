@@ -16,6 +16,8 @@ type failover struct {
 	history.Promotion
 	Begin, End history.Time
 	restored   bool // The copy that goes on was restored from old disks, so it may lack writes that it had confirmed.
+	partial    bool // A command allowed it to leave spans behind.
+	endsWhole  bool // The last status that had it called it whole.
 }
 
 // cutOff returns the earliest of its streams' cut-offs.
@@ -73,6 +75,9 @@ func (c *checker) toldFailovers() (told []*failover) {
 func (c *checker) failovers() (all []*failover) {
 	for _, f := range c.toldFailovers() {
 		if i := slices.IndexFunc(all, func(g *failover) bool { return g.ID == f.ID }); i >= 0 {
+			if c.mayCeaseToBeWhole(all[i]) { // The first event keeps what was said at first.
+				f.Whole = all[i].Whole
+			}
 			if !c.expect("figures", reflect.DeepEqual(f.Promotion, all[i].Promotion)) {
 				a, _ := json.Marshal(all[i].Promotion)
 				b, _ := json.Marshal(f.Promotion)
@@ -92,7 +97,22 @@ func (c *checker) failovers() (all []*failover) {
 		f.restored = slices.ContainsFunc(f.Streams, func(s history.Stream) bool { return c.setbackOf(s.Standby, f.cutOff(), f.End) != nil })
 		all = append(all, f)
 	}
+	for _, s := range c.Statuses {
+		for _, f := range all {
+			if i := slices.IndexFunc(s.Failovers, func(p history.Promotion) bool { return p.ID == f.ID }); i >= 0 {
+				f.endsWhole = s.Failovers[i].Whole
+			}
+		}
+	}
 	return all
+}
+
+// mayCeaseToBeWhole reports whether a cell went back after a failover began, or the operator gave something up.
+func (c *checker) mayCeaseToBeWhole(f *failover) bool {
+	return slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.at > f.Begin }) ||
+		slices.ContainsFunc(c.Notes, func(n history.Note) bool {
+			return n.Begin >= f.Begin && (strings.Contains(n.Command, "cell adopt ") || strings.Contains(n.Command, "cell forget "))
+		})
 }
 
 // findCommand dates a failover by the first command since the fleet was last made whole, and returns the most loss that such a command allowed.
@@ -103,7 +123,7 @@ func (c *checker) findCommand(f *failover) (allowed time.Duration) {
 				f.Begin, allowed = n.Begin, 0
 			}
 			limit, _ := time.ParseDuration(strings.Fields(rest)[0])
-			allowed = max(allowed, limit)
+			allowed, f.partial = max(allowed, limit), f.partial || strings.Contains(rest, "--partial")
 		}
 	}
 	return allowed

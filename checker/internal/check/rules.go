@@ -1,6 +1,6 @@
 package check
 
-// rules are the checks, in the order of the report. The numbers are those of docs/promises.md.
+// rules are the checks, in the order of the report. The numbers are those of docs/promises/README.md.
 var rules = [][2]string{
 	{"lost", "P1 what was acknowledged or read is there at the end, unless a failover dropped it"},
 	{"unreadable", "P22 every key can be read at the end"},

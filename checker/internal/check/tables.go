@@ -45,7 +45,7 @@ func (c *checker) livesOf(table string) (lives []*life) {
 // during reports whether a call can have reached this table.
 func (l *life) during(p *history.Probe) bool { return l.mayExist < p.End && p.Begin < l.gone }
 
-// checkTables holds the calls on tables that come and go to docs/tables.md.
+// checkTables holds the calls on tables that come and go to docs/applications/tables.md.
 func (c *checker) checkTables() {
 	lives, puts := map[string][]*life{}, map[string]*history.Probe{}
 	for i := range c.Probes {

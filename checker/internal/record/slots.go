@@ -130,7 +130,7 @@ func (o *owner) small() {
 	}
 }
 
-// large makes one request that is at a limit of docs/api.md or docs/limits.md, or just beyond it.
+// large makes one request that is at a limit of docs/applications/api.md or docs/reference/limits.md, or just beyond it.
 func (o *owner) large() {
 	by, order := o.anyOf(history.Go, history.Go, history.JSON, history.GRPC), rand.Perm(largeSlots)
 	steps := func(op string, n int, oversize string) (all []history.Step) {

@@ -68,6 +68,8 @@ func (g Grant) May(need adminapi.Need) bool {
 		return slices.ContainsFunc(g.Roles, func(r Role) bool { return r != RoleJoin })
 	case need == adminapi.NeedJobs:
 		return g.has(RoleJobs) || g.has(RoleAdmin) || len(named(g.Roles, teamPrefix)) > 0
+	case need == adminapi.NeedBackup:
+		return g.has(RoleBackup) || g.has(RoleAdmin)
 	case need == adminapi.NeedAdmin:
 		return g.has(RoleAdmin)
 	}

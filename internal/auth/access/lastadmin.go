@@ -16,7 +16,7 @@ import (
 // If some node does not answer, the tokens are suspended instead. So every cycle has a suspended token, and the one that
 // was suspended last is valid while there is no other admin.
 //
-// See journal/5164-two-revokes-left-no-admin.md and journal/5540-a-dead-machine-no-longer-blocks-a-revocation.md.
+// See journal/bugs/5164-two-revokes-left-no-admin.md and journal/bugs/5540-a-dead-machine-no-longer-blocks-a-revocation.md.
 
 // shortestSuccession is how long a successor must stay valid, unless it outlasts the token that is revoked.
 const shortestSuccession = time.Hour

@@ -15,10 +15,11 @@ type Role string
 
 // The roles that name no table.
 const (
-	RoleLook  Role = "look" // Every role but RoleJoin includes it.
-	RoleJobs  Role = "jobs"
-	RoleAdmin Role = "admin" // It includes all the others, but RoleJoin.
-	RoleJoin  Role = "join"  // It gets a new node its certificate, and nothing else.
+	RoleLook   Role = "look" // Every role but RoleJoin includes it.
+	RoleJobs   Role = "jobs"
+	RoleBackup Role = "backup" // It makes backups, and so sees every key. It restores none.
+	RoleAdmin  Role = "admin"  // It includes all the others, but RoleJoin.
+	RoleJoin   Role = "join"   // It gets a new node its certificate, and nothing else.
 )
 
 // AllTables stands for every table, those made later too.
@@ -61,8 +62,8 @@ func ParseRoles(texts []string) (roles []Role, err error) {
 			if err := job.CheckPool(table); err != nil {
 				return nil, err
 			}
-		} else if !onTable && !onTeam && !slices.Contains([]Role{RoleLook, RoleJobs, RoleAdmin, RoleJoin}, Role(text)) {
-			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, jobs:TEAM, pool:POOL, admin or join, and not %.80q", text)
+		} else if !onTable && !onTeam && !slices.Contains([]Role{RoleLook, RoleJobs, RoleBackup, RoleAdmin, RoleJoin}, Role(text)) {
+			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, jobs:TEAM, pool:POOL, backup, admin or join, and not %.80q", text)
 		}
 		roles = append(roles, Role(text))
 	}

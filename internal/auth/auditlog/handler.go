@@ -37,6 +37,9 @@ func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r
 		return
 	}
 	subject, detail := describe([]byte(l.cfg.Redact(string(body))))
+	if rule.OfOwnCell {
+		subject = l.cfg.Cell
+	}
 	reply := &witness{ResponseWriter: w, end: l.Begin(r.Context(), adminapi.Event{Action: rule.Action, Subject: subject, Detail: detail, From: r.RemoteAddr})}
 	reply.success = adminapi.OutcomeDone
 	if rule.Begins {

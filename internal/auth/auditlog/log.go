@@ -22,6 +22,7 @@ const diskPatience = time.Second
 // Config says where a Log is kept, and whom it is shared with.
 type Config struct {
 	Node   string
+	Cell   string // The node's.
 	Dir    string // The node's data folder.
 	Logger *slog.Logger
 	Now    func() time.Time // Dates the events. Nil for the machine's clock.

@@ -19,7 +19,7 @@ import (
 // The node's own certificate shows whether its clock could be wrong enough to matter. If it could not, the node goes by
 // its clock. Otherwise it asks the nodes whose addresses it knows for the time. Only those calls are lenient about
 // dates: a caller is never believed about the time, and never gets the benefit of the doubt.
-// See journal/821-an-expired-certificate-at-a-nodes-start.md.
+// See journal/bugs/821-an-expired-certificate-at-a-nodes-start.md.
 
 // askTimeEvery bounds how often callers that are refused can make the node ask for the time.
 const askTimeEvery = 250 * time.Millisecond

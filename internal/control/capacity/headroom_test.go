@@ -155,3 +155,18 @@ func summary(f adminapi.Forecast) string {
 	}
 	return fmt.Sprint(text, " ", f.Room, " ", f.Why)
 }
+
+func TestALoopHasACapacityOnlyAfterTwoBusyWindows(t *testing.T) {
+	var g Gauge
+	led := cell.ReplicaStatusReport{Range: cell.Range{ID: 2, Bounds: keyspace.Whole(7)}}
+	for i, step := range []struct {
+		busy float64
+		want int
+	}{{0.3, 0}, {1, 0}, {0.3, 0}, {0.75, 0}, {1, 4000}, {1, 3000}, {0.5, 0}} {
+		led.Commands, led.Streamed = led.Commands+4000, led.Streamed+2000
+		g.Read(time.Duration(i+1)*Window, &cell.StatusReport{Replicas: []cell.ReplicaStatusReport{led}}, stats.Histogram{}, 0, step.busy, 0)
+		if g.ReadLoop(step.busy); g.Last().LoopCapacity != step.want || g.Last().Requests[7] != 2000 {
+			t.Errorf("after window %d, want a capacity of %d, got %+v", i, step.want, g.Last())
+		}
+	}
+}

@@ -190,11 +190,12 @@ func (c *Core) fillView(now time.Time, v *placement.View) {
 			node.Resting = resting || r.Leaving || r.StatusReport.Unfit
 			node.HalfSteady = now.Sub(c.health.pulses[n.ID].faltered) >= c.health.policy.SteadyAfter/2
 			node.Refusing = c.health.pulses[n.ID].refusingReports >= 2
+			node.LoopCapacity = r.StatusReport.Use.LoopCapacity
 			node.DiskFull = r.StatusReport.DiskFull
 			node.Room = r.StatusReport.Use.Room()
 			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, partsInTheWay[n.ID], c.formerVotersInTheWay(&r.StatusReport))
 			node.WrongClock = r.StatusReport.WrongClock
-			node.Sick = r.StatusReport.Sick != ""
+			node.Sick, node.MayRelapse = r.StatusReport.Sick != "", c.health.mayRelapse(now, n.ID)
 		}
 		if p := c.health.pulses[n.ID]; p != nil {
 			node.Restarting, node.Failing = p.restarts.looping(), p.restarts.failing(c.policy)

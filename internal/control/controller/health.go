@@ -38,6 +38,8 @@ type pulse struct {
 	stopped  bool      // It was told to stop, and stuck says what its operator must do.
 	sick     bool
 
+	sickChangedAt time.Time // When it last fell sick or was cured.
+
 	refused         uint64 // The node's own count of requests.
 	refusingReports int    // In a row, in which that count rose.
 
@@ -130,7 +132,9 @@ func (h *health) observe(now time.Time, r *Report, period time.Duration) (news b
 	// A sickness may last for days, and ranges with a replica on a node that is not steady neither split nor move.
 	// So the wait to become steady starts only when the sickness ends.
 	cured := p.sick && r.StatusReport.Sick == ""
-	p.sick = r.StatusReport.Sick != ""
+	if sick := r.StatusReport.Sick != ""; sick != p.sick {
+		p.sick, p.sickChangedAt = sick, now
+	}
 	if back || r.StatusReport.Unfit || r.StatusReport.WarmingUp || cured {
 		p.faltered = now
 	}
@@ -143,6 +147,13 @@ func (h *health) observe(now time.Time, r *Report, period time.Duration) (news b
 	h.accuse(now, r.Node, r.StatusReport.Silent)
 	h.vouch(now, r)
 	return news
+}
+
+// mayRelapse reports whether a node has fallen sick or been cured within a minute, by default. Under load, most verdicts
+// are relapses within that time.
+func (h *health) mayRelapse(now time.Time, id cell.NodeID) bool {
+	at := h.pulses[id].sickChangedAt
+	return !at.IsZero() && now.Sub(at) < 6*h.policy.SteadyAfter
 }
 
 // accuse replaces the list of peers that a node cannot hear.

@@ -12,7 +12,7 @@ import (
 // A trust or a restore takes the map's counters back, while nodes and clients may still use the IDs that it has forgotten.
 // No controller can tell that its disk was restored, but a restore always brings a new controller. So each one skips ahead
 // before it gives out an ID, by a distance that it draws from the clock's microseconds. That holds even if the clocks went
-// back with the disks. See journal/5087.
+// back with the disks. See journal/bugs/5087.
 
 const (
 	// maxRangeID keeps IDs within what any reader of JSON can hold.
@@ -52,7 +52,7 @@ func (c *Core) lastNodeID() cell.NodeID { return max(c.m.Ledger.LastNode, c.floo
 func (c *Core) lastRangeID() cell.RangeID { return max(c.lastRangeIDSinceTrust(), c.floors.ranges) }
 
 // lastRangeIDSinceTrust is the ledger's last ID, or one that is drawn from the metadata range's trust epoch if that is
-// higher. The epoch counts as soon as it has been reported. See journal/1409.
+// higher. The epoch counts as soon as it has been reported. See journal/bugs/1409.
 func (c *Core) lastRangeIDSinceTrust() cell.RangeID {
 	group := c.ranges.byID[cell.GroupRange]
 	return max(c.m.Ledger.LastRange, cell.RangeID(max(group.newest.TrustEpoch, group.termEpoch))*idsPerEpoch)
@@ -62,7 +62,7 @@ func (c *Core) lastRangeIDSinceTrust() cell.RangeID {
 func (c *Core) knowsOwnTerm() bool { return !c.ranges.byID[cell.GroupRange].confirmed.IsZero() }
 
 // newTableID draws an ID from the clock. A counter would go back if the cell's disks were restored, and a client or a
-// node that still knew a lost table would then write to the table that took its ID. See journal/722.
+// node that still knew a lost table would then write to the table that took its ID. See journal/bugs/722.
 func (c *Core) newTableID(now time.Time, name string) keyspace.TableID {
 	const (
 		defaultID = 1

@@ -13,7 +13,7 @@ import (
 
 // A replica that missed a split takes a snapshot from after it only once the keys that the snapshot lacks are safe. The
 // controller tells it which of them have a later copy. If it has the last copy of a part, it keeps that until the part is
-// back, or until an operator trusts it, and the part is then revived from it. See journal/1417.
+// back, or until an operator trusts it, and the part is then revived from it. See journal/bugs/1417.
 
 // A laggard is a replica that has missed a split.
 type laggard struct {

@@ -10,7 +10,7 @@ import (
 
 // A learner from writes that an operator gave up can neither lead nor serve, so it is no reason to stop its node, whose
 // other replicas may be the best copies of their ranges. The controller ignores it, and has the node discard it once the
-// range has gone on without its writes. See journal/1821.
+// range has gone on without its writes. See journal/bugs/1821.
 
 // setAsideLostLearners takes such learners out of a report, and returns the orders to discard them.
 func (c *Core) setAsideLostLearners(now time.Time, r *Report) (orders []cell.Order) {

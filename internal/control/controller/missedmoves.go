@@ -11,7 +11,7 @@ import (
 
 // takeBackLostMoves helps a trusted replica that has missed so many moves that most of its peers have left the range.
 // Those nodes refuse its copy while the map says so, and it knows of no others. So if no node has anything later, the map
-// goes back to the replica's members. See journal/1402.
+// goes back to the replica's members. See journal/bugs/1402.
 func (c *Core) takeBackLostMoves(now time.Time) {
 	for _, w := range c.ranges.mapped {
 		if w.termEpoch <= w.newest.TrustEpoch || w.trusted != nil || c.ranges.leaderOf(now, w) != 0 {
@@ -33,10 +33,10 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 			continue
 		}
 		if !c.knowsEveryReplica(now) || c.hasLaterGeneration(now, &w.newest) {
-			continue // The map may have missed moves too, and then it does not name the voters that have them. See journal/1407.
+			continue // The map may have missed moves too, and then it does not name the voters that have them. See journal/bugs/1407.
 		}
 		if c.mapMissedMoves(&w.newest) && len(c.unaskedNodes(now)) > 0 {
-			continue // The range may be whole on those nodes, or even serving. See journal/1412.
+			continue // The range may be whole on those nodes, or even serving. See journal/bugs/1412.
 		}
 		c.leaveOutUnmappedParts(w)
 		// This epoch outranks the moves. It is below the replica's own, which the map takes only once the range may serve.
@@ -94,7 +94,7 @@ type survivingCopy struct {
 }
 
 // latestCopy returns the latest replica of a range that takes itself for a voter, or nil unless all the voters have said
-// what they hold. A former voter counts too, since it may have stopped later than any voter whose disk is left. See journal/1418.
+// what they hold. A former voter counts too, since it may have stopped later than any voter whose disk is left. See journal/bugs/1418.
 func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) {
 	if !c.votersArePresent(now, r) {
 		return nil
@@ -158,10 +158,10 @@ func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
 }
 
 // hasStrandedLeader reports whether a range has lost the disks that had the map's generation, and has elected a leader
-// in an earlier one without starting a trust epoch. See journal/1980.
+// in an earlier one without starting a trust epoch. See journal/bugs/1980.
 //
 // If its voters have old disks and not empty ones, the leader must have applied its whole log. After a power cut, a healthy
-// leader has the move in its log for a moment before it applies it again. See journal/2040.
+// leader has the move in its log for a moment before it applies it again. See journal/bugs/2040.
 func (s *inspection) hasStrandedLeader(r *placement.Range) bool {
 	isLost := func(node cell.NodeID) bool { return s.lost(node, r.Range) }
 	own := s.reportedReplica(r.Leader, r.ID)

@@ -13,7 +13,7 @@ import (
 
 // A trusted range that missed some splits holds keys which the map gives to other ranges. It serves nothing until it has
 // repeated those splits, one at a time from its far end. Each part that comes off is discarded if some disk has a later
-// copy of it, and otherwise takes the place of the range that was lost. See journal/1194.
+// copy of it, and otherwise takes the place of the range that was lost. See journal/bugs/1194.
 
 // repeatSplits replaces the planner's orders for such ranges.
 func (c *Core) repeatSplits(now time.Time) {
@@ -278,7 +278,7 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 }
 
 // drainableFirst puts those nodes first that a drain can free for a trusted range. A part with no leader cannot move,
-// and may itself be waiting for a node to be freed. See journal/1701.
+// and may itself be waiting for a node to be freed. See journal/bugs/1701.
 func (s *inspection) drainableFirst(nodes []cell.NodeID, trusted *cell.Range) []cell.NodeID {
 	isStuck := func(other cell.ReplicaStatusReport) bool {
 		w := s.ranges.byID[other.Range.ID]
@@ -297,8 +297,8 @@ func (s *inspection) drainableFirst(nodes []cell.NodeID, trusted *cell.Range) []
 
 // partsInTheWay returns the ranges that each node must not be given, because a trusted replica is from before they split off.
 //
-// A move to that replica's node would never end, and would hold up the drain that the replica may need. See journal/1405.
-// A move to one of its voters would keep that voter from taking its copy, and so from electing it. See journal/5088.
+// A move to that replica's node would never end, and would hold up the drain that the replica may need. See journal/bugs/1405.
+// A move to one of its voters would keep that voter from taking its copy, and so from electing it. See journal/bugs/5088.
 func (c *Core) partsInTheWay(now time.Time) map[cell.NodeID][]cell.RangeID {
 	parts := map[cell.NodeID][]cell.RangeID{}
 	for _, n := range c.m.Nodes {

@@ -14,7 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 )
 
-// The codes of problems, besides placement's Reasons. docs/operations.md says
+// The codes of problems, besides placement's Reasons. docs/operations/problems.md says
 // what to do about each.
 const (
 	codeNoQuorum    = adminapi.CodeNoQuorum

@@ -23,6 +23,7 @@ func drawWorld(t *rapid.T, policy placement.Policy) (w *world, domain *rapid.Gen
 	w = newWorld(t.Fatalf, policy)
 	domains := []string{"a", "b", "c", "d", "e", "f"}[:rapid.IntRange(3, 6).Draw(t, "domains")]
 	domain = rapid.SampledFrom(domains)
+	w.processes = rapid.SampledFrom([]int{1, 1, 2, 3}).Draw(t, "processes")
 	for _, d := range slices.Concat(domains[:3], rapid.SliceOfN(domain, 0, 9).Draw(t, "nodes")) {
 		w.must(w.join(d, cell.PoolCheckout))
 	}

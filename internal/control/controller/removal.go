@@ -10,7 +10,7 @@ import (
 )
 
 // Only a node decides whether one of its copies may be erased; see multiraft/erase.go. But a removal takes all that it has
-// out of reach, so that waits until the node has decided, and its checkpoints have been salvaged. See journal/5086.
+// out of reach, so that waits until the node has decided, and its checkpoints have been salvaged. See journal/bugs/5086.
 
 // keptWrites is what a node's last report showed of writes that the cell may lack.
 type keptWrites struct {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -24,9 +23,13 @@ func (c *Core) Admit(n cell.Node) (*cell.Delta, error) {
 	if _, known := c.m.NodeNamed(n.Name); known {
 		return nil, nil
 	}
+	if i := slices.IndexFunc(c.m.Nodes, func(other cell.Node) bool { return other.MachineName() == n.MachineName() }); i >= 0 && c.m.Nodes[i].Domain != n.Domain {
+		return nil, adminapi.Errorf(adminapi.Invalid, "bad_request", "%s shares a machine with %s, which is in domain %s and not %s",
+			n.Name, c.m.Nodes[i].Name, c.m.Nodes[i].Domain, n.Domain)
+	}
 	d := c.m.Next()
 	d.Rows.Ledger.LastNode = c.lastNodeID() + 1
-	d.PutNode(cell.Node{ID: d.Rows.Ledger.LastNode, Name: n.Name, Addr: n.Addr, Domain: n.Domain, Pool: n.Pool, Boot: n.Boot})
+	d.PutNode(cell.Node{ID: d.Rows.Ledger.LastNode, Name: n.Name, Addr: n.Addr, Domain: n.Domain, Pool: n.Pool, Machine: n.Machine, Boot: n.Boot})
 	return d, nil
 }
 
@@ -88,7 +91,7 @@ func (c *Core) layOut(now time.Time, spec adminapi.TableSpec) (*cell.Delta, erro
 	table := cell.Table{
 		ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas,
 		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells,
-		Feed: spec.FeedAfter(changefeed.Settings{}, kv.TimestampOf(now)),
+		Feed: spec.FirstFeed(kv.TimestampOf(now)),
 	}
 	ranges, err := placement.Layout(c.view(now), c.policy, table, c.lastRangeID()+1)
 	return c.addTable(now, table, ranges, err)

@@ -158,7 +158,7 @@ func (s *inspection) hottest() (hot []adminapi.HotRange) {
 	least := 0 // The load that a range must exceed to be listed.
 	for i, w := range s.ranges.mapped {
 		r := &s.View.Ranges[i]
-		table, load := r.Bounds.Table, w.glance.load
+		table, load := r.Bounds.Table, w.glance.requests
 		if load > least && r.Leader != 0 && !isInternal(table) {
 			hot = append(hot, adminapi.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
 			slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
@@ -184,7 +184,7 @@ func (s *inspection) nodes() []adminapi.NodeStatus {
 	nodes := make([]adminapi.NodeStatus, len(s.Nodes))
 	byID := map[cell.NodeID]*adminapi.NodeStatus{}
 	for i, n := range s.Nodes {
-		nodes[i] = adminapi.NodeStatus{Name: n.Name, Cell: s.m.Name, Domain: n.Domain, Pool: n.Pool, Addr: n.Addr, State: stateOf(n.Health), Draining: n.Draining}
+		nodes[i] = adminapi.NodeStatus{Name: n.Name, Cell: s.m.Name, Domain: n.Domain, Pool: n.Pool, Machine: n.Machine, Addr: n.Addr, State: stateOf(n.Health), Draining: n.Draining}
 		if r := s.reports[n.ID]; r != nil && n.Health.Live() {
 			nodes[i].ClockOffset = adminapi.Millis(r.StatusReport.ClockOffset.Milliseconds())
 			nodes[i].Sick = r.StatusReport.Sick

@@ -18,12 +18,13 @@ import (
 // TestStories runs the scripts in testdata. Their commands are:
 //
 //	policy [ranges-per-node=N] [moves-per-cell=N] [copy-time=D]
-//	join nodes=N domains=LETTERS [pool=P]           nodes go round the domains
+//	join nodes=N domains=LETTERS [pool=P] [processes=N]
+//	                                                nodes go round the domains, so many to a machine
 //	kill|restart|cut|mend|hang|leave|fill|sicken TARGET...
 //	                                                a node, a domain, or "controller"
 //	pause TARGET... for=D [times=N every=D]         each time pauses the next target
 //	run for=D [log] | settle [log] | status | ranges
-//	set range=N [bytes=N] [load=N] [one-tag] [slow=NODE]
+//	set range=N [bytes=N] [load=N] [one-tag] [standby] [slow=NODE]
 //	create-table NAME replicas=N | drain NODE [cancel] | remove NODE | maintain DOMAIN for=D
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -55,6 +56,7 @@ func (s *script) do() string {
 		s.model.CopyTime = arg(s, "copy-time", s.model.CopyTime)
 	case "join":
 		domains := arg(s, "domains", "")
+		s.processes = arg(s, "processes", 1)
 		for i := range arg(s, "nodes", 1) {
 			s.must(s.join(string(domains[i%len(domains)]), arg(s, "pool", cell.PoolCheckout)))
 		}
@@ -67,6 +69,7 @@ func (s *script) do() string {
 	case "set":
 		r := s.model.Range(cell.RangeID(arg(s, "range", 0)))
 		r.Bytes, r.Load, r.OneTag, r.Slow = arg(s, "bytes", r.Bytes), arg(s, "load", r.Load), s.d.HasArg("one-tag"), nil
+		r.Standby = s.d.HasArg("standby")
 		for _, n := range s.resolve(arg(s, "slow", "")) {
 			r.Slow = append(r.Slow, n.ID)
 		}

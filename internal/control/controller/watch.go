@@ -202,7 +202,7 @@ func (ws *watches) observe(now time.Time, w *watch, from cell.NodeID, s *cell.Re
 // advance takes a replica's generation if that is the newest.
 //
 // It never gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
-// one passes through higher generations than the map's, which lack its splits. See journal/1416.
+// one passes through higher generations than the map's, which lack its splits. See journal/bugs/1416.
 func (w *watch) advance(s *cell.ReplicaStatusReport) (changesMap bool) {
 	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last {
 		return false
@@ -328,25 +328,26 @@ type meter struct {
 	started time.Time
 	age     time.Duration
 
-	opened   time.Time // The present window.
-	commands uint64    // At that time.
+	opened         time.Time // The present window.
+	commands, work uint64    // At that time. Work is the commands, and what is done for streams.
 
 	// The present window so far.
 	counted uint64
 	elapsed time.Duration
 
-	load   int
-	middle keyspace.Position
+	load, requests int // A second: all the work, and the commands among it.
+	middle         keyspace.Position
 }
 
 func (m *meter) read(now time.Time, s *cell.ReplicaStatusReport, window time.Duration) {
-	if m.bounds != s.Range.Bounds || m.term != s.Term || s.Commands < m.commands {
-		*m = meter{bounds: s.Range.Bounds, term: s.Term, started: now, opened: now, commands: s.Commands}
+	work := s.Commands + s.Streamed
+	if m.bounds != s.Range.Bounds || m.term != s.Term || s.Commands < m.commands || work < m.work {
+		*m = meter{bounds: s.Range.Bounds, term: s.Term, started: now, opened: now, commands: s.Commands, work: work}
 	}
 	m.age, m.middle = now.Sub(m.started), s.LoadMiddle
 	if elapsed := now.Sub(m.opened); elapsed >= window {
-		m.load = int(float64(s.Commands-m.commands) / elapsed.Seconds())
-		m.opened, m.commands = now, s.Commands
+		m.load, m.requests = int(float64(work-m.work)/elapsed.Seconds()), int(float64(s.Commands-m.commands)/elapsed.Seconds())
+		m.opened, m.commands, m.work = now, s.Commands, work
 	}
-	m.counted, m.elapsed = s.Commands-m.commands, now.Sub(m.opened)
+	m.counted, m.elapsed = work-m.work, now.Sub(m.opened)
 }

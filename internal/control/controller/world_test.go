@@ -32,6 +32,8 @@ type world struct {
 	nodes  []*node // In order of ID.
 	log    strings.Builder
 
+	processes int // Of each machine, if that is more than one.
+
 	core            *controller.Core // Nil between controllers.
 	cellController  cell.NodeID
 	term            uint64
@@ -72,6 +74,7 @@ func (w *world) exec(_ context.Context, cmd kv.Command) kv.Result {
 func (w *world) join(domain, pool string) error {
 	id := cell.NodeID(len(w.nodes) + 1)
 	n := &node{Node: cell.Node{ID: id, Name: fmt.Sprint("n", id), Addr: fmt.Sprint("host", id), Domain: domain, Pool: pool, Boot: 1}}
+	n.Machine = w.machineFor(domain)
 	if id == 1 {
 		w.model.Node(id).Up = true
 		n.m, w.cellController = cell.Founding("cell-id", "east-1", "east", n.Node), 1
@@ -85,6 +88,15 @@ func (w *world) join(domain, pool string) error {
 	n.ID = n.m.Ledger.LastNode
 	w.model.Node(n.ID).Up = true
 	return nil
+}
+
+// machineFor returns the machine of a domain's next node, or "" if it is the first of a new one.
+func (w *world) machineFor(domain string) string {
+	peers := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.Domain != domain })
+	if w.processes < 2 || len(peers)%w.processes == 0 {
+		return ""
+	}
+	return peers[len(peers)-1].MachineName()
 }
 
 func (w *world) node(id cell.NodeID) *node {
@@ -236,6 +248,9 @@ func (w *world) checkVoters(r *celltest.Range, voters []cell.ReplicaID) {
 		for _, other := range voters {
 			if w.node(other.Node()).Domain == n.Domain {
 				together++
+			}
+			if other != id && n.SharesMachineWith(&w.node(other.Node()).Node) {
+				w.fatalf("range %d has two voters on the machine of %s: %v", r.ID, n.Name, r.Replicas)
 			}
 		}
 		if together*2 > len(voters) || n.Pool != cell.PoolCheckout && n.ID != 1 {

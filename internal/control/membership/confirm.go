@@ -12,7 +12,7 @@ import (
 // lost disk knew, or belong to a history that the cell lost when its disks were restored. It is good for finding nodes,
 // and for reasons to wait. The plane creates and erases nothing until the map is confirmed: the controller, after a
 // read from a majority of the metadata range, has shown this process that its own map has the same stamp.
-// See package rejoin, and journal/720 and 722.
+// See package rejoin, and journal/bugs/720 and 722.
 
 // takeNews applies the news in the reply to a report. A deposed controller answers reports too, so a reply can only
 // carry a confirmation forward, and cannot give the first.

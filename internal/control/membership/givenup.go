@@ -11,7 +11,7 @@ import (
 
 // A node must stop if its folder is from a history that the cell has lost. It learns so from the controller, from a map that
 // lacks it, or from a trust that its own controller missed. It then saves checkpoints of all that it holds, and only after
-// that tells the operator to empty the folder. If it is started again before, it finishes the save. See journal/5083.
+// that tells the operator to empty the folder. If it is started again before, it finishes the save. See journal/bugs/5083.
 
 // errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustEpoch.
 var errLostHistory = fmt.Errorf("%w: the cell has gone on without it", ErrMisconfigured)

@@ -94,7 +94,7 @@ func (m *Member) errNotJoined() error {
 	if m.returned {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotJoined, "%s is starting, and has yet to rejoin cell %s; try again, and see its log if this lasts", m.cfg.Name, m.cfg.Cell)
 	}
-	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotJoined, "%s has not joined cell %s yet; if the cell is new, run `cellstone cell init`", m.cfg.Name, m.cfg.Cell)
+	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotJoined, "%s has not joined cell %s yet; if the cell is new, run `cellstone fleet up` or `cellstone cell init`", m.cfg.Name, m.cfg.Cell)
 }
 
 // forward serves a method by passing it to the cell controller under the same name.

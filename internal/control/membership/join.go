@@ -109,7 +109,7 @@ func (m *Member) start(n cell.Node, found *cell.Map) error {
 
 // join makes one attempt to get a map that has this node in it.
 func (m *Member) join(ctx context.Context, waited time.Duration) error {
-	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone cell init`")
+	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone fleet up` or `cellstone cell init`")
 	members, otherVersion := m.findMembers(ctx)
 	if otherVersion {
 		reason = notYet("a node at a join address runs another version. " + adminapi.UpgradeAdvice)
@@ -137,7 +137,7 @@ func (m *Member) join(ctx context.Context, waited time.Duration) error {
 }
 
 func (m *Member) ownNode() cell.Node {
-	return cell.Node{Name: m.cfg.Name, Addr: m.cfg.Addr, Domain: m.cfg.Domain, Pool: m.cfg.Pool, Boot: m.Boot()}
+	return cell.Node{Name: m.cfg.Name, Addr: m.cfg.Addr, Domain: m.cfg.Domain, Pool: m.cfg.Pool, Machine: m.cfg.Machine, Boot: m.Boot()}
 }
 
 // findMembers returns the contacts that are in this node's cell, the best informed first. It also reports whether
@@ -179,6 +179,9 @@ func (m *Member) accept(ctx context.Context, found *cell.Map, waited time.Durati
 	}
 	if err := checkDomain(n.Domain, m.cfg); err != nil {
 		return err
+	}
+	if n.Machine != m.cfg.Machine {
+		return fmt.Errorf("%w: the cell knows %s as a node of machine %s; choose another --name, or remove that node", ErrMisconfigured, n.Name, n.MachineName())
 	}
 	if n.Boot == m.Boot() && n.Addr == m.cfg.Addr { // The row was made for this process.
 		return m.become(n, found, false)

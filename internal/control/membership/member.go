@@ -99,6 +99,8 @@ type Plane interface {
 type Config struct {
 	Name, Cell, Region, Domain, Pool string
 
+	Machine string // See cell.Node.
+
 	Addr      string   // Where other nodes reach this one.
 	Join      []string // Addresses of nodes that are, or will be, in the cell.
 	Directory []string // Addresses of the directory's nodes, if the cell is in a fleet.

@@ -1,22 +1,30 @@
 package membership
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// readiness asks only the nodes that share a range with this one.
+// readiness asks only the nodes that share a range with this machine. Its nodes stop together, so it answers for them all.
 func (m *Member) readiness(ctx context.Context, _ none) (adminapi.Readiness, error) {
 	current, err := m.Refresh(ctx)
 	if err != nil {
 		return adminapi.Readiness{}, err
 	}
-	addrs := []string{m.cfg.Addr}
+	own := m.ownNode()
+	together, addrs := []cell.NodeID{m.self}, []string{m.cfg.Addr}
+	for _, n := range current.Nodes {
+		if n.ID != m.self && n.SharesMachineWith(&own) {
+			together, addrs = append(together, n.ID), append(addrs, n.Addr)
+		}
+	}
 	for _, p := range current.Ranges {
-		if _, holds := p.ReplicaOn(m.self); holds {
+		if slices.ContainsFunc(p.Replicas, func(r cell.Replica) bool { return slices.Contains(together, r.ID.Node()) }) {
 			for _, id := range p.Voters() {
 				n, _ := current.Node(id.Node())
 				addrs = append(addrs, n.Addr)
@@ -30,5 +38,9 @@ func (m *Member) readiness(ctx context.Context, _ none) (adminapi.Readiness, err
 	}) {
 		reports[r.Node] = r
 	}
-	return adminapi.Readiness{Node: m.cfg.Name, WaitsFor: controller.Unready(current, m.self, reports)}, nil
+	readiness := adminapi.Readiness{Node: m.cfg.Name}
+	for _, id := range together {
+		readiness.WaitsFor = cmp.Or(readiness.WaitsFor, controller.Unready(current, id, reports))
+	}
+	return readiness, nil
 }

@@ -22,7 +22,7 @@ import (
 //
 // The controller and its followers then note that in their folders, save checkpoints, and never take part again. The other nodes that
 // followed it only exit. When they restart, their replicas wait for the trusted controller, which checks them one by
-// one. Nothing is erased. See journal/935.
+// one. Nothing is erased. See journal/bugs/935.
 
 var errFollowedRival = errors.New("this node followed a cell controller that `cellstone node trust` had given up; " +
 	"start it again, and it will look for the trusted one")

@@ -98,7 +98,7 @@ func (b *board) donate(table []Range, receiver *Node, movable func(*Range) bool)
 				continue
 			}
 			staying := without(rng.voters(), donor)
-			if b.inDomain(staying, receiver.Domain) < domainLimit(len(rng.Replicas)) {
+			if b.inDomain(staying, receiver.Domain) < domainLimit(len(rng.Replicas)) && !b.onMachineOf(staying, receiver) {
 				gap, leads, strangers := b.gap(rng.table(), donor, receiver.ID), oneIf(donor == rng.Leader), b.strangers(receiver.ID, staying)
 				price := cost{-gap, leads, strangers, -b.total[donor]}
 				if b.byWidth { // A range that has begun to leave its copyset goes first, so that the new copysets are disjoint too.

@@ -212,10 +212,15 @@ func (b *board) inDomain(nodes []cell.NodeID, domain string) (n int) {
 	return n
 }
 
-// spread reports whether no domain holds a majority of voters.
+// onMachineOf reports whether any of some nodes is n, or runs beside it.
+func (b *board) onMachineOf(nodes []cell.NodeID, n *Node) bool {
+	return slices.ContainsFunc(nodes, func(id cell.NodeID) bool { return id == n.ID || b.node(id).SharesMachineWith(&n.Node) })
+}
+
+// spread reports whether no domain holds a majority of voters, and no machine two.
 func (b *board) spread(voters []cell.NodeID) bool {
 	return !slices.ContainsFunc(voters, func(id cell.NodeID) bool {
-		return b.inDomain(voters, b.node(id).Domain) > domainLimit(len(voters))
+		return b.inDomain(voters, b.node(id).Domain) > domainLimit(len(voters)) || b.onMachineOf(without(voters, id), b.node(id))
 	})
 }
 
@@ -272,7 +277,7 @@ func (b *board) nextVoter(domains [][]*Node, table keyspace.TableID, voters []ce
 			continue
 		}
 		for _, n := range nodes {
-			if test(n) && !slices.Contains(voters, n.ID) {
+			if test(n) && !b.onMachineOf(voters, n) {
 				choice.offer(n, cost{-int(n.Health), b.replicas[holding{n.ID, table}], crowd, b.strangers(n.ID, voters), b.total[n.ID]})
 			}
 		}

@@ -44,7 +44,13 @@ func (r *round) leadByLoad() {
 	sets := r.copysets()
 	led := map[cell.NodeID]int{}   // The copysets in which each node leads.
 	loads := map[cell.NodeID]int{} // In all of them, because a node has one event loop.
+	r.leadsHotTag = map[cell.NodeID]bool{}
 	for i := range sets {
+		for _, rng := range sets[i].ranges {
+			if r.hasHotTag(rng, sets[i]) {
+				r.leadsHotTag[cmp.Or(r.handovers[rng.ID].to, rng.Leader)] = true
+			}
+		}
 		sets[i] = r.withEstimatedLoads(sets[i])
 		for _, id := range r.leadersOf(sets[i]) {
 			led[id]++
@@ -122,7 +128,7 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 	}
 	from := slices.MaxFunc(set.ranges, func(a, b *Range) int { return cmp.Compare(loads[a.Leader], loads[b.Leader]) }).Leader
 	r.learnCapacity(from, loads[from])
-	if loads[from] <= r.loadLimit(set) {
+	if loads[from] <= r.loadLimit(set) && !r.leadsHotTag[from] {
 		return false
 	}
 	if slices.ContainsFunc(set.ranges, func(rng *Range) bool { return !rng.HasRecentLoad }) {
@@ -182,7 +188,12 @@ func splitPoint(rng *Range, total, voters int) keyspace.Position {
 
 // gatherLeaders gives all the ranges of a quiet copyset to one voter. It prefers one that leads in few other copysets, and
 // then the one that needs the fewest hand-overs.
+//
+// That only saves some CPU, and each hand-over restarts the range's streams and keepers. So it waits while a sickness may undo it.
 func (r *round) gatherLeaders(set *copyset, led, loads map[cell.NodeID]int) {
+	if slices.ContainsFunc(set.voters, func(id cell.NodeID) bool { return r.node(id).MayRelapse }) {
+		return
+	}
 	total := 0
 	for _, rng := range set.ranges {
 		if rng.Age < r.policy.SteadyAfter || !r.calm(rng) {
@@ -197,7 +208,7 @@ func (r *round) gatherLeaders(set *copyset, led, loads map[cell.NodeID]int) {
 	var choice best[cell.NodeID]
 	for _, id := range set.voters {
 		added := total - set.sum(id, (*Range).peakLoad)
-		if r.node(id).mayLead() && (added == 0 || loads[id]+added <= r.loadLimit(set)) {
+		if r.node(id).mayLead() && (added == 0 || loads[id]+added <= r.loadLimit(set) && !r.leadsHotTag[id]) {
 			elsewhere := led[id] - oneIf(slices.Contains(leaders, id))
 			choice.offer(id, cost{elsewhere, -set.sum(id, func(*Range) int { return 1 }), -set.sum(id, (*Range).peakLoad)})
 		}

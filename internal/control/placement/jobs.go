@@ -12,7 +12,7 @@ import (
 // placed independently, three failures could stop tasks and yet leave the metadata range whole. So the ranges of the
 // table of jobs are kept on the metadata range's voters: they are laid out there, they are left out of balancing, and
 // they follow whenever that range moves. A cell has about one such range for each span of jobs, and their total size is
-// bounded. See journal/1780.
+// bounded. See journal/bugs/1780.
 
 // holdsJobs reports whether a range belongs to a copy of the table of jobs.
 func (r *Range) holdsJobs() bool { return fleet.IsSystem(r.Bounds.Table) }

@@ -142,7 +142,7 @@ func ReplicaLimit(m *cell.Map) int {
 }
 
 // newLayoutBoard returns a board on which a range that the available nodes cannot hold gets absent ones too. It is then
-// like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/5360.
+// like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/bugs/5360.
 func newLayoutBoard(v View, p Policy, replicas int) *board {
 	b := newBoard(v.withoutSickNodesIfPossible(replicas), p)
 	b.absent = b.byDomain(func(n *Node) bool { return n.usable() && !n.available() })
@@ -170,7 +170,7 @@ func (v View) withoutSickNodesIfPossible(replicas int) View {
 func (b *board) deal(replicas, perNode int) (seeds [][]cell.NodeID) {
 	var sets [][]cell.NodeID
 	for piles := slices.Clone(b.domains); len(piles) > 0; {
-		sets = append(sets, draw(piles, replicas))
+		sets = append(sets, b.draw(piles, replicas))
 		piles = slices.DeleteFunc(piles, func(pile []*Node) bool { return len(pile) == 0 })
 	}
 	if perNode == 0 {
@@ -191,12 +191,13 @@ func (b *board) deal(replicas, perNode int) (seeds [][]cell.NodeID) {
 
 // draw takes one copyset off the domains' piles, from the tallest, so that the
 // nodes left for last are not all in one domain.
-func draw(piles [][]*Node, replicas int) (set []cell.NodeID) {
+func (b *board) draw(piles [][]*Node, replicas int) (set []cell.NodeID) {
 	for range domainLimit(replicas) {
-		slices.SortStableFunc(piles, func(a, b []*Node) int { return cmp.Compare(len(b), len(a)) })
+		slices.SortStableFunc(piles, func(x, y []*Node) int { return cmp.Compare(len(y), len(x)) })
 		for i, pile := range piles {
-			if len(pile) > 0 && len(set) < replicas {
-				set, piles[i] = append(set, pile[0].ID), pile[1:]
+			at := slices.IndexFunc(pile, func(n *Node) bool { return !b.onMachineOf(set, n) })
+			if at >= 0 && len(set) < replicas {
+				set, piles[i] = append(set, pile[at].ID), slices.Concat(pile[:at], pile[at+1:])
 			}
 		}
 	}

@@ -16,6 +16,7 @@ type Plan struct {
 	NeedsIDs bool // A split waits for Grant.
 
 	CrampedSplits []CrampedSplit
+	Capacities    Capacities // That it went by.
 }
 
 // A CrampedSplit is a split that a span needs, and that waits until some nodes have room to copy the range's backlog.
@@ -56,7 +57,7 @@ type Planner struct {
 
 	// See surge.go.
 	surges     []measuredLoad
-	capacities map[cell.NodeID]measuredLoad
+	capacities Capacities
 }
 
 // NewPlanner returns a Planner that has ordered nothing.
@@ -68,7 +69,7 @@ func NewPlanner(p Policy) *Planner {
 		handovers: map[cell.RangeID]handover{},
 		cutLinks:  map[Link]time.Time{},
 
-		capacities: map[cell.NodeID]measuredLoad{},
+		capacities: Capacities{},
 	}
 }
 
@@ -91,6 +92,8 @@ type round struct {
 	// The nodes that have just taken over a range after a failure. They keep what
 	// they lead for now, while clients work off the backlog of one stall.
 	shaken map[cell.NodeID]bool
+
+	leadsHotTag map[cell.NodeID]bool // See hasHotTag.
 
 	sharedBytes   sharing     // See isCrowded.
 	shareLimit    uint64      // The most that two nodes should share.
@@ -137,6 +140,7 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 			r.plan.Orders = append(r.plan.Orders, order)
 		}
 	}
+	r.plan.Capacities = maps.Clone(p.capacities)
 	return r.plan
 }
 
@@ -150,7 +154,7 @@ func (p *Planner) forget(now time.Time, v View) {
 	maps.DeleteFunc(p.splits, func(id cell.RangeID, _ cell.Order) bool { return !present[id] })
 	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
 	p.surges = slices.DeleteFunc(p.surges, func(m measuredLoad) bool { return now.Sub(m.at) >= surgeMemory })
-	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, m measuredLoad) bool { return now.Sub(m.at) >= capacityMemory })
+	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, c nodeCapacity) bool { return now.Sub(c.at) >= capacityMemory })
 	maps.DeleteFunc(p.cutLinks, func(_ Link, at time.Time) bool { return now.Sub(at) >= cutLinkMemory*p.policy.DeadAfter })
 }
 
@@ -175,8 +179,8 @@ func (r *round) busy(rng *Range) bool {
 }
 
 // Even reports whether nothing is left to order, nor will be once the nodes
-// that are recovering have become steady.
-func Even(v View, p Policy) bool {
+// that are recovering have become steady. The capacities are those of the latest plan.
+func Even(v View, p Policy, learned Capacities) bool {
 	if awaitsLoads(v, p.WithDefaults()) {
 		return false
 	}
@@ -189,7 +193,9 @@ func Even(v View, p Policy) bool {
 	for i := range v.Ranges {
 		v.Ranges[i].Lagging, v.Ranges[i].Age = nil, p.WithDefaults().SteadyAfter
 	}
-	plan := NewPlanner(p).Plan(time.Time{}, v)
+	planner := NewPlanner(p)
+	maps.Copy(planner.capacities, learned)
+	plan := planner.Plan(time.Time{}, v)
 	return len(plan.Orders) == 0 && len(plan.Waits) == 0 && !plan.NeedsIDs
 }
 

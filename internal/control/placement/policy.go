@@ -58,7 +58,7 @@ func (p *Policy) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&p.ReportInterval, "report-interval", p.ReportInterval, "how often a node reports to the cell controller; two missed reports make it suspect")
 	flags.DurationVar(&p.DeadAfter, "dead-after", p.DeadAfter, "how long a node is silent before its replicas are rebuilt")
 	flags.DurationVar(&p.SteadyAfter, "steady-after", p.SteadyAfter, "how long a node that was suspect or restarted must be well before it gets leaders back")
-	flags.Var((*countOrAuto)(&p.RangesPerNode), "ranges-per-node", "the fewest ranges that a table has for each storage node, all of which then lead; auto is one range and one leader for each set of replicas, and more under load")
+	flags.Var((*CountOrAuto)(&p.RangesPerNode), "ranges-per-node", "the fewest ranges that a table has for each storage node, all of which then lead; auto is one range and one leader for each set of replicas, and more under load")
 	flags.Var((*bytesize.Size)(&p.SplitSize), "split-size", "split a range that is larger than this, or than an eighth of a disk; two nodes also share no more than this, if the cell is large enough")
 	flags.IntVar(&p.SplitLoad, "split-load", p.SplitLoad, "split a range that runs more commands a second than this")
 	flags.IntVar(&p.MovesPerCell, "moves-per-cell", p.MovesPerCell, "the most replicas that the cell copies at once (default: one for every 8 storage nodes, and at least 4)")
@@ -78,23 +78,23 @@ func (p Policy) Validate() error {
 	return nil
 }
 
-// A countOrAuto is the value of a flag for which "auto" stands for zero.
-type countOrAuto int
+// A CountOrAuto is the value of a flag for which "auto" stands for zero.
+type CountOrAuto int
 
-func (c *countOrAuto) Type() string { return "count" }
+func (c *CountOrAuto) Type() string { return "count" }
 
-func (c *countOrAuto) String() string {
+func (c *CountOrAuto) String() string {
 	if *c == 0 {
 		return "auto"
 	}
 	return strconv.Itoa(int(*c))
 }
 
-func (c *countOrAuto) Set(text string) error {
+func (c *CountOrAuto) Set(text string) error {
 	n, err := strconv.ParseInt(text, 10, 32)
 	if text != "auto" && (err != nil || n <= 0) {
 		return errors.New("it must be a positive number, or auto")
 	}
-	*c = countOrAuto(n)
+	*c = CountOrAuto(n)
 	return nil
 }

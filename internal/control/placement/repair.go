@@ -25,18 +25,24 @@ const (
 
 func (r *round) setBudget() {
 	brake := &r.plan.Brake
+	var firstMissing *Node
+	severalMachines := false
 	for i := range r.Nodes {
 		n := &r.Nodes[i]
 		repaired := n.Health == Dead && r.total[n.ID] == 0 // That failure is over, and says nothing about the next.
-		if n.Stores() && !repaired {
-			brake.Storage++
-			brake.Missing += oneIf(!n.Health.Live() && !n.Resting)
+		if !n.Stores() || repaired {
+			continue
+		}
+		if brake.Storage++; !n.Health.Live() && !n.Resting {
+			brake.Missing++
+			firstMissing = cmp.Or(firstMissing, n)
+			severalMachines = severalMachines || n != firstMissing && !n.SharesMachineWith(&firstMissing.Node)
 		}
 	}
 	switch {
-	case brake.Missing > 1 && brake.Missing*2 > brake.Storage:
+	case severalMachines && brake.Missing*2 > brake.Storage:
 		brake.Level = Stopped
-	case brake.Missing > 1 && brake.Missing*10 > brake.Storage:
+	case severalMachines && brake.Missing*10 > brake.Storage:
 		brake.Level = Slowed
 	}
 	r.budget = cmp.Or(r.policy.MovesPerCell, max(4, brake.Storage/8))
@@ -124,6 +130,6 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 func (b *board) hasSpare(staying []cell.NodeID, size int, rng *Range) bool {
 	return slices.ContainsFunc(b.domains, func(nodes []*Node) bool {
 		return b.inDomain(staying, nodes[0].Domain) < domainLimit(size) &&
-			slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(staying, n.ID) && n.fits(rng, 1) })
+			slices.ContainsFunc(nodes, func(n *Node) bool { return !b.onMachineOf(staying, n) && n.fits(rng, 1) })
 	})
 }

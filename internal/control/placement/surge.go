@@ -14,7 +14,7 @@ import (
 // surgeMemory outlasts such a measurement.
 const surgeMemory = 4 * time.Second
 
-// A measuredLoad is the load of a range or of a node, at a time when a leader had too much to do.
+// A measuredLoad is the load of a range, at a time when a leader had too much to do.
 type measuredLoad struct {
 	bounds keyspace.Bounds
 	load   int
@@ -58,11 +58,12 @@ func (r *round) withEstimatedLoads(set *copyset) *copyset {
 	return &copyset{voters: set.voters, ranges: ranges}
 }
 
-// A slow machine, or costly commands, can overload a leader below Policy.SplitLoad. It shows that by refusing clients.
+// A slow machine, or costly commands, can overload a leader below Policy.SplitLoad. It shows that by a busy event loop, and
+// then by refusing clients.
 const (
 	capacityMemory = time.Hour
 
-	// A node that refuses clients below this part of Policy.SplitLoad has some trouble that more leaders would not cure.
+	// A node that is full below this part of Policy.SplitLoad has some trouble that more leaders would not cure.
 	leastCapacityShare = 20
 
 	// Tags are hashed, so a surge that overloads one copyset is about to overload the others. They then get more leaders at
@@ -70,10 +71,22 @@ const (
 	warnedShare = 4
 )
 
-// learnCapacity remembers the load at which a node has refused clients.
+// Capacities is what a Planner has learned of the most that its nodes can run.
+type Capacities map[cell.NodeID]nodeCapacity
+
+type nodeCapacity struct {
+	load    int
+	at      time.Time
+	refused bool // Clients, at that load. Otherwise the load is an estimate.
+}
+
+// learnCapacity remembers the load at which a node has refused clients, or else that which would fill its event loop.
 func (r *round) learnCapacity(id cell.NodeID, load int) {
-	if r.node(id).Refusing && load > r.policy.SplitLoad/leastCapacityShare {
-		r.capacities[id] = measuredLoad{load: load, at: r.now}
+	switch n, least := r.node(id), r.policy.SplitLoad/leastCapacityShare; {
+	case n.Refusing && load > least:
+		r.capacities[id] = nodeCapacity{load: load, at: r.now, refused: true}
+	case n.LoopCapacity > least && !n.Sick && !r.capacities[id].refused:
+		r.capacities[id] = nodeCapacity{load: n.LoopCapacity, at: r.now}
 	}
 }
 
@@ -83,9 +96,15 @@ func (r *round) loadLimit(set *copyset) int {
 	for id, capacity := range r.capacities {
 		if slices.Contains(set.voters, id) {
 			limit = min(limit, capacity.load/2)
-		} else {
+		} else if capacity.refused {
 			limit = min(limit, r.policy.SplitLoad/warnedShare)
 		}
 	}
 	return limit
+}
+
+// hasHotTag reports whether one tag has so much of a range's load that its leader should have no other work. No split could
+// relieve that leader if the tag became still more popular.
+func (r *round) hasHotTag(rng *Range, set *copyset) bool {
+	return rng.LoadMiddle == 0 && rng.RecentLoad > r.policy.SplitLoad/leastCapacityShare && rng.RecentLoad > r.loadLimit(set)/2
 }

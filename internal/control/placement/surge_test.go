@@ -88,10 +88,74 @@ func TestABusyCellIsNotEvenWhileALoadIsBeingMeasured(t *testing.T) {
 		v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: 1, Age: time.Minute, HasRecentLoad: true})
 	}
 	v.Ranges[0].RecentLoad = 40_000
-	if !placement.Even(v, placement.Policy{}) {
+	if !placement.Even(v, placement.Policy{}, nil) {
 		t.Fatal("a cell whose leader can carry its load is not even")
 	}
-	if v.Ranges[1].HasRecentLoad = false; placement.Even(v, placement.Policy{}) {
+	if v.Ranges[1].HasRecentLoad = false; placement.Even(v, placement.Policy{}, nil) {
 		t.Error("the cell is even, though its leader may turn out to have too much to do")
+	}
+}
+
+// ledByOne returns a copyset whose first node leads ranges with these loads.
+func ledByOne(loads ...int) placement.View {
+	v := viewOf([]int{0, 1, 2})
+	for i, load := range loads {
+		bounds := keyspace.Whole(1).Slice(i, len(loads))
+		v.Ranges = append(v.Ranges, placement.Range{
+			Range: cell.NewRange(cell.RangeID(2+i), bounds, []cell.NodeID{1, 2, 3}), Leader: 1,
+			Age: time.Minute, Load: load, RecentLoad: load, HasRecentLoad: true, LoadMiddle: bounds.Middle(),
+		})
+	}
+	return v
+}
+
+// handOver makes a plan, carries out its hand-overs, and returns it with the leaders that the ranges then have.
+func handOver(planner *placement.Planner, now time.Time, v placement.View) (plan placement.Plan, leaders []cell.NodeID) {
+	plan = planner.Plan(now, v)
+	for _, order := range plan.Orders {
+		v.Ranges[order.Range-2].Leader = order.Lead
+	}
+	for _, r := range v.Ranges {
+		leaders = append(leaders, r.Leader)
+	}
+	return plan, leaders
+}
+
+func TestACellIsEvenWhileItsLeadersAreKeptApartForAnEarlierOverload(t *testing.T) {
+	v, planner := ledByOne(6000, 6000, 6000), placement.NewPlanner(placement.Policy{})
+	v.Nodes[0].Refusing = true
+	handOver(planner, time.Time{}, v)
+	v.Nodes[0].Refusing = false
+	plan, leaders := handOver(planner, time.Time{}.Add(time.Minute), v)
+	if len(plan.Orders) > 0 || !placement.Even(v, placement.Policy{}, plan.Capacities) {
+		t.Errorf("the cell is not even, with the leaders %v and the orders %+v", leaders, plan.Orders)
+	}
+}
+
+func TestALeaderWithABusyLoopIsRelievedBeforeItRefusesAndStaysSo(t *testing.T) {
+	v, planner := ledByOne(6000, 6000, 6000), placement.NewPlanner(placement.Policy{})
+	for i, step := range []struct {
+		loopCapacity int
+		leaders      []cell.NodeID
+	}{{0, []cell.NodeID{1, 1, 1}}, {2000, []cell.NodeID{1, 1, 1}}, {28_000, []cell.NodeID{2, 3, 1}}, {0, []cell.NodeID{2, 3, 1}}} {
+		v.Nodes[0].LoopCapacity = step.loopCapacity
+		if _, leaders := handOver(planner, time.Time{}.Add(time.Duration(i)*time.Minute), v); !slices.Equal(leaders, step.leaders) {
+			t.Fatalf("after %+v, the leaders are %v", step, leaders)
+		}
+	}
+}
+
+func TestTheLeaderOfAHotTagLeadsNothingElse(t *testing.T) {
+	for _, oneTag := range []bool{false, true} {
+		v, planner := ledByOne(30_000, 6000, 6000), placement.NewPlanner(placement.Policy{})
+		want := []cell.NodeID{1, 1, 1}
+		if oneTag {
+			v.Ranges[0].LoadMiddle, want = 0, []cell.NodeID{1, 2, 3}
+		}
+		for i := range 3 {
+			if _, leaders := handOver(planner, time.Time{}.Add(time.Duration(i)*time.Minute), v); !slices.Equal(leaders, want) {
+				t.Fatalf("the leaders are %v, and not %v", leaders, want)
+			}
+		}
 	}
 }

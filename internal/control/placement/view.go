@@ -1,7 +1,7 @@
 // Package placement decides where a cell's replicas and leaders belong, and
 // which moves, splits and hand-overs to order next.
 //
-// No set of voters that it orders has a majority in one domain, and it adds
+// No set of voters that it orders has a majority in one domain or two on one machine, and it adds
 // replicas only to checkout nodes. It reads no clock, draws no random number
 // and does no I/O: the same views in the same order give the same plans.
 package placement
@@ -49,6 +49,8 @@ type Node struct {
 	// Refusing says that it has refused clients for load before each of its last two reports.
 	Refusing bool
 
+	LoopCapacity int // See cell.Use.
+
 	// HalfSteady says that it has been well for half of Policy.SteadyAfter, which is enough to relieve a busy leader.
 	HalfSteady bool
 
@@ -64,6 +66,9 @@ type Node struct {
 
 	// Sick keeps the node from leading too. It gets replicas for a repair, or for a table that cannot do without it.
 	Sick bool
+
+	// MayRelapse says that it has lately fallen sick or been cured.
+	MayRelapse bool
 
 	// Restarting says that the node's last few processes each ended soon after they began. It is given nothing.
 	// Once that has gone on for DeadAfter it is Failing too, and its replicas are rebuilt elsewhere.
@@ -111,7 +116,7 @@ type Range struct {
 	Age        time.Duration
 	Bytes      uint64
 	Lopsided   bool
-	Load       int // Commands a second, sustained.
+	Load       int // Commands a second, sustained. A stream's writes count too.
 	LoadMiddle keyspace.Position
 
 	// RecentLoad is like Load, but over the last few seconds. So it is known sooner after a split or a change of leader.
@@ -173,10 +178,11 @@ func (v View) Fits(replicas int, test func(*Node) bool) bool {
 
 // room returns how many of the nodes that pass a test can be in one range of that many replicas.
 func (v View) room(replicas int, test func(*Node) bool) int {
-	room, used := 0, map[string]int{}
+	room, used := 0, map[string][]*cell.Node{}
 	for i := range v.Nodes {
-		if n := &v.Nodes[i]; test(n) && used[n.Domain] < domainLimit(replicas) {
-			used[n.Domain]++
+		n := &v.Nodes[i]
+		if test(n) && len(used[n.Domain]) < domainLimit(replicas) && !slices.ContainsFunc(used[n.Domain], n.SharesMachineWith) {
+			used[n.Domain] = append(used[n.Domain], &n.Node)
 			room++
 		}
 	}

@@ -1,5 +1,5 @@
 // Package reportdiff encodes a node's list of replicas as its differences from an earlier list. Nothing is lost: whoever
-// has the earlier list gets the later one exactly, in the same order. docs/formats/cell.md has the format.
+// has the earlier list gets the later one exactly, in the same order. internal/model/cell/FORMAT.md has the format.
 //
 // An unchanged replica takes no space, and one that has only taken writes about ten bytes. A field of
 // cell.ReplicaStatusReport that this package does not name is carried as JSON whenever it changes.
@@ -26,13 +26,14 @@ const (
 )
 
 // numbers are the fields that are sent as differences. Those that change most often come first, to keep the flags short.
-type numbers [15]uint64
+type numbers [16]uint64
 
 func numbersOf(s *replica) numbers {
 	return numbers{
 		s.Applied, s.Logged, uint64(s.Clock), s.Bytes, s.Commands, uint64(s.LoadMiddle),
 		uint64(s.Leader), s.Term, s.LoggedTerm, uint64(s.AppliedEpoch), uint64(s.Range.Generation),
 		uint64(s.Range.ID), uint64(s.Range.Bounds.Table), uint64(s.Range.Bounds.First), uint64(s.Range.Bounds.Last),
+		s.Streamed,
 	}
 }
 
@@ -42,6 +43,7 @@ func (n *numbers) store(s *replica) {
 	s.Leader, s.Term, s.LoggedTerm, s.AppliedEpoch = cell.NodeID(n[6]), n[7], n[8], cell.TrustEpoch(n[9])
 	s.Range.Generation, s.Range.ID = cell.Generation(n[10]), cell.RangeID(n[11])
 	s.Range.Bounds = keyspace.Bounds{Table: keyspace.TableID(n[12]), First: keyspace.Position(n[13]), Last: keyspace.Position(n[14])}
+	s.Streamed = n[15]
 }
 
 // othersOf returns a replica without its numbers and members. The result is zero for nearly every replica.

@@ -1,7 +1,7 @@
 // Package image fetches OCI images, and keeps them unpacked for the containers of one node.
 //
 // Whatever is fetched is checked against its digest, from the pinned manifest down. The nodes of a cell fetch from each
-// other, so that a registry is asked once for the cell. docs/images.md says what a job may name.
+// other, so that a registry is asked once for the cell. docs/jobs/images.md says what a job may name.
 package image
 
 import (

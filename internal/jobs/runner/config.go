@@ -75,8 +75,8 @@ func (s Settings) withDefaults() Settings {
 	return s
 }
 
-// machineMemory returns the machine's memory, or the limit of the node's own cgroup if that is less.
-func machineMemory() job.Bytes {
+// MachineMemory returns the machine's memory, or the limit of the node's own cgroup if that is less.
+func MachineMemory() job.Bytes {
 	var machine unix.Sysinfo_t
 	unix.Sysinfo(&machine)
 	return min(job.Bytes(machine.Totalram)*job.Bytes(machine.Unit), job.Bytes(cgroup.OwnMemoryLimit()))

@@ -18,7 +18,7 @@ import (
 // A node that runs as root gives each run a user ID of its own, so the kernel refuses a task the environment, files,
 // memory and processes of every other. Where the node may, it also gives each run a PID namespace. Either of the two
 // lets a supervisor kill a whole task in one step, however fast the task forks.
-// See journal/800-a-user-id-and-a-pid-namespace-for-each-run.md.
+// See journal/bugs/800-a-user-id-and-a-pid-namespace-for-each-run.md.
 type isolation struct {
 	// user is nil if tasks run as the node does. If each run gets a user ID, this is one that no run gets and that owns
 	// no file, so it may read just what any run may.
@@ -126,7 +126,7 @@ func hasAccount(uid int) bool {
 //
 // The run could read and kill whatever else has its ID, so a free ticket is not enough. The ID may belong to an account,
 // to a run in another network namespace, or to a process that outlived its run's guard.
-// See journal/891-a-run-gets-no-user-id-that-is-in-use.md.
+// See journal/bugs/891-a-run-gets-no-user-id-that-is-in-use.md.
 func (i isolation) reserveUser() (*sandbox.User, *os.File, error) {
 	if i.userIDs.count == 0 {
 		return i.user, nil, nil
@@ -219,7 +219,7 @@ func (s *site) isolate() (err error) {
 		}
 	}
 	if s.warning != "" {
-		s.Logger.Warn("this node does not keep its tasks apart; see docs/security.md", "why", s.warning, "runs_only_admins_jobs", s.trustedOnly())
+		s.Logger.Warn("this node does not keep its tasks apart; see docs/operations/security.md", "why", s.warning, "runs_only_admins_jobs", s.trustedOnly())
 	} else if !s.pidNamespace {
 		s.Logger.Info("the node may not make PID namespaces, so tasks can see the command lines of other processes")
 	}

@@ -7,7 +7,7 @@ import (
 
 // An origin is the place from which a run was launched. A node finds a run's processes in its own /proc, by the path of
 // the run's folder. If it finds none, that proves the run's end only if the node has the same origin: the disk may have
-// been copied or moved while the task ran on. See journal/802-a-copied-disk-reports-no-exit.md.
+// been copied or moved while the task ran on. See journal/bugs/802-a-copied-disk-reports-no-exit.md.
 type origin struct {
 	BootID       string `json:"boot_id"`       // The kernel draws it at random each time that a machine starts.
 	PIDNamespace string `json:"pid_namespace"` // Containers share a boot ID, but cannot see each other's processes.

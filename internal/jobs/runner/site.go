@@ -58,7 +58,7 @@ type site struct {
 func openSite(ctx context.Context, config Config, news func()) (s *site, err error) {
 	config.Settings = config.withDefaults()
 	if config.Capacity.Memory == 0 {
-		config.Capacity.Memory = memoryForTasks(machineMemory(), config.NodeMemory)
+		config.Capacity.Memory = memoryForTasks(MachineMemory(), config.NodeMemory)
 	}
 	s = &site{Config: config, news: news, cgroups: config.cgroups(), full: config.Room()}
 	if s.host, _, err = net.SplitHostPort(config.Addr); err != nil {

@@ -9,7 +9,7 @@ import (
 
 // Tasks share their node's allowance of threads, and a Go program that cannot start a thread aborts. So each run gets a
 // limit, which the kernel enforces for its user as RLIMIT_NPROC, with cgroups or without.
-// See journal/1145-a-limit-on-a-tasks-threads.md.
+// See journal/bugs/1145-a-limit-on-a-tasks-threads.md.
 const (
 	// leastThreads is for a task whose share would be smaller. It is enough for most programs on a large machine.
 	leastThreads = 128

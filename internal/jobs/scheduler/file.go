@@ -127,7 +127,7 @@ func (f *file) confirm(t *actor.Task) error {
 }
 
 // checkSpace refuses new work while the shard's range lives on its nodes' reserve. The range itself refuses no write, so
-// that tasks keep their leases. A node that used up its reserve would stop all its ranges. See journal/1202.
+// that tasks keep their leases. A node that used up its reserve would stop all its ranges. See journal/bugs/1202.
 func (f *file) checkSpace() error {
 	if !f.disksExhausted {
 		return nil

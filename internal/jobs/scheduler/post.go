@@ -12,7 +12,7 @@ import (
 
 // A handoff leaves only once the shard's standby has what it says, and the standby may be far behind. So a handoff waits
 // for one seal, however long that takes, and what comes to be owed meanwhile gets a handoff and a seal of its own.
-// See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
+// See journal/bugs/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
 const (
 	// While handoffs wait, one is added in each repackEvery if there is news, up to maxUnsealed.
 	repackEvery = 500 * time.Millisecond

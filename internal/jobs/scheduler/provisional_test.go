@@ -128,7 +128,7 @@ func TestAProvisionalRequestIsKeptUntilItsHomesStandbyHasIt(t *testing.T) {
 }
 
 // The job's head has gone to a copy that never had the job, but some of its tasks still run in other cells.
-// See journal/2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md.
+// See journal/bugs/2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md.
 func TestAReplayedJobKeepsItsFirstTasksInShardsThatHaveNotMoved(t *testing.T) {
 	const service = "kind: service, count: 3, cpu: 1, spread: cells, command: [serve]"
 	s := newFleetStory(t, 1, 3)

@@ -11,7 +11,7 @@ import (
 )
 
 // In these, a scheduler takes over a lost task that its predecessor had decided to pass on.
-// See journal/2440-a-new-scheduler-cannot-take-a-lost-task-back.md.
+// See journal/bugs/2440-a-new-scheduler-cannot-take-a-lost-task-back.md.
 
 func (s *story) runsOfWeb() []*run { return s.runs[job.TaskID{Job: "web"}] }
 
@@ -114,7 +114,7 @@ func TestASchedulerDoesNotTakeBackATaskThatWasSentAfterItsRecordWasCopied(t *tes
 }
 
 // Only the metadata range's voters are restored. The node e4 has no disk of the store, so it runs on, and checks in.
-// See journal/2860-a-home-that-went-back-believed-an-unsent-mark.md.
+// See journal/bugs/2860-a-home-that-went-back-believed-an-unsent-mark.md.
 func TestANodeThatOutlivesARestoreDoesNotVouchForAnUnsentMark(t *testing.T) {
 	s := new(story)
 	s.world = newWorld(1, t.Errorf, s.event)

@@ -7,7 +7,7 @@
 // segmentation fault or "ThreadSanitizer: CHECK failed". With one processor no two timers can run at once.
 //
 // The detector still finds data races, because it looks for accesses that no synchronization orders, and not for
-// accesses that happen at the same instant. See journal/571-a-crash-in-the-race-detector.md, which also says how to
+// accesses that happen at the same instant. See journal/bugs/571-a-crash-in-the-race-detector.md, which also says how to
 // tell when a release of Go has made this package unnecessary.
 package bubble
 

@@ -58,7 +58,7 @@ func (s *stage) prepareCells() {
 	s.recorder = history.NewRecorder(history.Config{
 		Callers: s.callers, Aimed: s.aimed, Table: s.table, Seed: s.Seed, Rate: s.RecordRate, Ranges: len(s.ranges()),
 		Group: s.tableGroup,
-		Lists: history.Lists, LagLimit: s.drill.lagLimit, SoleOperator: !s.drill.tills, Skew: skew, Extra: s.extraLoad(listening),
+		Lists: history.Lists, LagLimit: s.drill.lagLimit, SoleOperator: !s.drill.standingOrder, Skew: skew, Extra: s.extraLoad(listening),
 	})
 }
 

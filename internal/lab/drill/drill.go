@@ -1,5 +1,5 @@
 // Package drill makes a fleet of real processes fail under load, and checks
-// what its clients saw. docs/drills.md describes each drill.
+// what its clients saw. internal/lab/drill/README.md describes each drill.
 //
 // A drill is a list of scenes. Each scene begins with a whole, steady cell,
 // strikes it, and says what must be true meanwhile. Then every fault is lifted,
@@ -63,7 +63,9 @@ type Drill struct {
 
 	carts bool // Callers in every cell use an inventory throughout.
 
-	tills bool // They check out with a durable inventory, and a standing order may fail a cell over.
+	tills bool // They check out with a durable inventory.
+
+	standingOrder bool // One may fail a cell over.
 
 	// A crowd offers the load that matters, and each cell has cores of its own.
 	crowd bool

@@ -106,12 +106,12 @@ func TestAlarmsInLogs(t *testing.T) {
 }
 
 func TestTheDocsNameTheScenes(t *testing.T) {
-	drills := read(t, "../../../docs/drills.md")
+	drills := read(t, "../../../internal/lab/drill/README.md")
 	var scenes []string
 	for _, d := range All {
 		for _, scene := range d.SceneNames() {
 			if scenes = append(scenes, d.Name+"/"+scene); !strings.Contains(drills, "`"+scene+"`") {
-				t.Errorf("docs/drills.md lacks %s/%s", d.Name, scene)
+				t.Errorf("internal/lab/drill/README.md lacks %s/%s", d.Name, scene)
 			}
 		}
 	}

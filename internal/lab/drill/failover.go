@@ -8,7 +8,7 @@ import (
 )
 
 // The targets for the longest stall of a range that keeps its majority. They are meant for default settings, two
-// thirds of full load and the worst of 30 rounds. docs/drills.md#measuring lists them.
+// thirds of full load and the worst of 30 rounds. internal/lab/drill/README.md#measuring lists them.
 const (
 	stopTarget             = 50 * time.Millisecond
 	killTarget             = 50 * time.Millisecond

@@ -20,7 +20,7 @@ var keepersDrill = Drill{
 		Rate: 200, RecordRate: 100, LightRecord: true, Duration: time.Minute,
 		NodeFlags: []string{"--backfill-rate=256KiB", "--keeper-log-size=16MiB"},
 	}),
-	hurried: true, tills: true,
+	hurried: true, tills: true, standingOrder: true,
 	Scenes: []Scene{
 		{Name: "no-fault", play: sellWithNoFault},
 		{Name: "killed", play: sellWithoutACell(func(s *stage, name string) { s.kill(s.nodesOf(name)...) })},

@@ -6,7 +6,7 @@ import (
 )
 
 // knownMisses lists, for each drill, the figures whose targets Cellstone is known to miss in some or all runs. Each is
-// given by a part of its name. docs/performance.md#known-misses has the measurements.
+// given by a part of its name. docs/reference/performance.md#known-misses has the measurements.
 //
 // The list changes only what a report says about a miss. The figure keeps its target, the report's targets_met is still
 // false, and no check of safety or progress is excused. Remove an entry when the product meets its target.

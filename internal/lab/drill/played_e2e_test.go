@@ -10,7 +10,7 @@ import (
 )
 
 // A drill silently leaves out the scenarios that do not fit its fleet, so a smaller fleet in a test can lose one. This
-// starts no process. TestTheDocsNameTheScenes shows that docs/promises.md cites no other scenarios than these.
+// starts no process. TestTheDocsNameTheScenes shows that docs/promises/tests.md cites no other scenarios than these.
 func TestEveryScenarioIsPlayed(t *testing.T) {
 	for _, d := range drill.All {
 		played, err := d.ScenariosPlayed(optionsInTests(d))

@@ -122,7 +122,7 @@ func (r *Report) Verdict() string {
 		verdict += " A target for speed was missed."
 	}
 	if r.hasKnownMiss() {
-		verdict += " It has known misses of its targets: see docs/performance.md#known-misses."
+		verdict += " It has known misses of its targets: see docs/reference/performance.md#known-misses."
 	}
 	return fmt.Sprintf("Drill %s, seed %d, %s", r.Drill, r.Seed, verdict)
 }

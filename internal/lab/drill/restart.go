@@ -22,7 +22,7 @@ var rollingRestart = Drill{
 	Scenes:   []Scene{{Name: "every-node", target: moveTarget, play: restartEveryNode}},
 }
 
-// restartEveryNode does as docs/operations.md says.
+// restartEveryNode does as docs/operations/nodes.md says.
 func restartEveryNode(s *stage) {
 	defer s.expectNoErrors()()
 	s.restartInTurn(shuffled(s.dice, s.nodes()))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -14,16 +15,19 @@ import (
 // UnsafeUpgrade is the check that an upgrade is finalized only among new builds, and then shuts the old build out.
 const UnsafeUpgrade history.Check = "unsafe_upgrade"
 
+// readsNextFormat is what Options.NextBinary logs once it has applied an entry of its new kind. See mutants.NextRelease.
+const readsNextFormat = "applied an entry of the next release"
+
 // Upgrade is not among All, because it needs a second program: Options.NextBinary.
 var Upgrade = Drill{
 	Name: "upgrade", Summary: "Upgrade every node to a new protocol, one at a time, go back, and finalize through crashes",
 	Defaults: manyCells(Options{LightRecord: true}), // A backup needs a command that knows the new protocol.
 	Scenes:   []Scene{{Name: "every-node", play: upgradeEveryNode}},
-	once:     true, hurried: true,
+	once:     true, hurried: true, tills: true,
 }
 
 func upgradeEveryNode(s *stage) {
-	nodes := shuffled(s.dice, s.nodes())
+	nodes := s.mixingOrder()
 	early, late := nodes[:len(nodes)*2/3], nodes[len(nodes)/2:]
 	s.roll(s.NextBinary, early)
 	s.roll(s.Binary, among(early, late))
@@ -32,18 +36,45 @@ func upgradeEveryNode(s *stage) {
 		s.fail(UnsafeUpgrade, "the upgrade was finalized while %v ran the old build", late)
 	}
 
-	lost := s.anyHome()
-	s.kill(s.nodesOf(lost)...)
-	s.failOver(lost)
-	s.bringBack(lost)
+	s.failOverThroughAKeeper()
 
 	s.roll(s.NextBinary, late)
 	s.expectUpgrade(adminapi.UpgradeReady)
 	s.finalizeThroughCrashes()
+	for _, node := range s.nodesOf(s.cells()...) {
+		s.awaitLogged(node, readsNextFormat)
+	}
 	s.expectShutOut(pick(s.dice, s.nodesOf(s.anyHome())))
 }
 
-// roll restarts nodes with a program as docs/upgrade.md says, and no call may fail meanwhile.
+// mixingOrder has a node of every cell, and of the directory, in each of its halves.
+func (s *stage) mixingOrder() []string {
+	var first, middle, last []string
+	for _, name := range append(s.cells(), directory) {
+		nodes := shuffled(s.dice, s.nodesOf(name))
+		first, last, middle = append(first, nodes[0]), append(last, nodes[1]), append(middle, nodes[2:]...)
+	}
+	return slices.Concat(shuffled(s.dice, first), shuffled(s.dice, middle), shuffled(s.dice, last))
+}
+
+// failOverThroughAKeeper loses a home whose last orders and waiting writes have not reached its standby.
+func (s *stage) failOverThroughAKeeper() {
+	span := pick(s.dice, s.keptSpans())
+	s.sever(span.Home, span.Standby)
+	cut := time.Now()
+	s.insist("see the keeper confirm a write", []string{span.Keeper}, func(context.Context, adminapi.Client) error {
+		_, payments := s.tills.between(cut, time.Now())
+		if !slices.ContainsFunc(payments, func(p payment) bool { return p.err == nil && spanContains(span, p.key) }) {
+			return fmt.Errorf("span %d has taken no waiting write", span.ID)
+		}
+		return nil
+	})
+	s.kill(s.nodesOf(span.Home)...)
+	s.failOver(span.Home)
+	s.bringBack(span.Home)
+}
+
+// roll restarts nodes with a program as docs/operations/upgrade.md says, and no call may fail meanwhile.
 func (s *stage) roll(program string, nodes []string) {
 	defer s.expectNoErrors()()
 	s.must(s.fleet.SetBinary(program, nodes...))

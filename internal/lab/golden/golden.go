@@ -16,7 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 )
 
-const advice = `A stored or sent format has changed. Follow "Changing a format after a release" in docs/formats.md before you use -rewrite.`
+const advice = `A stored or sent format has changed. Follow "Changing a format after a release" in docs/reference/formats.md before you use -rewrite.`
 
 // A File collects one test's samples.
 type File struct {

@@ -35,6 +35,10 @@ func (sc *scenario) cartSteps(all *steps, s, c int) {
 		change("cancels placed", placed, ended, -1)
 		change("cancels absent", absent, ended, 0)
 	}
+	if sc.refunds {
+		change("takes back the unit of", placed, returned, -1)
+		change("cancels returned", returned, ended, sc.cancelOfReturned())
+	}
 	switch sc.mistake {
 	case retryIgnoresCart:
 		change("again places", placed, placed, 1)
@@ -61,33 +65,30 @@ func (sc *scenario) archiveSteps(all *steps) {
 	})
 	for c := range sc.carts[0] {
 		all.addInShard(0, fmt.Sprintf("seals cart %d", c), func(_ *state, row *[rowCount]int8) {
-			if found := row[rowCart+c]; (found == placed || found == ended) && sc.mistake != copyUnsealed {
+			if found := row[rowCart+c]; placed <= found && found <= ended {
 				row[rowCart+c] += sealed
 			}
 		})
-		for _, value := range sc.copiedStates() {
+		for _, value := range sealedStates {
 			all.add(fmt.Sprintf("cart %d is copied to the archive in state %d", c, value), func(st *state) {
-				if st.told.mayCopy[c].has(value) {
+				if st.told.mayCopy[c].has(value) && (st.archive[c] <= value || sc.mistake == copyReplacesLater) {
 					st.archive[c] = value
 				}
 			})
 		}
 		all.addInShard(0, fmt.Sprintf("deletes cart %d", c), func(st *state, row *[rowCount]int8) {
-			if !st.told.archived[c].has(row[rowCart+c]) {
+			if !st.told.archived[c].has(row[rowCart+c]) && (sc.mistake != deleteIgnoresChange || st.told.archived[c] == 0) {
 				return
 			}
 			row[rowCart+c] = absent
-			if sc.mistake == lateCancelIsDeleted {
-				row[rowCanceled] &^= 1 << c
-			}
 			if sc.mistake == horizonFalls {
 				row[rowHorizon] = dateOf(c)
 			} else if sc.mistake != horizonAfterDelete {
 				row[rowHorizon] = max(row[rowHorizon], dateOf(c))
 			}
 		})
-		if sc.lateCancels {
-			sc.lateCancelSteps(all, c)
+		if sc.lateChanges {
+			sc.lateChangeSteps(all, c)
 		}
 		if sc.mistake == horizonAfterDelete {
 			all.addInShard(0, fmt.Sprintf("raises its horizon to cart %d", c), func(_ *state, row *[rowCount]int8) {
@@ -97,38 +98,47 @@ func (sc *scenario) archiveSteps(all *steps) {
 	}
 }
 
-// lateCancelSteps cancel a sealed order with a row of their own. The write may come however long after the read.
-func (sc *scenario) lateCancelSteps(all *steps, c int) {
-	all.addInShard(0, fmt.Sprintf("cancels sealed cart %d", c), func(st *state, row *[rowCount]int8) {
-		found := st.told.foundSealed[c]
-		asRead := found.has(row[rowCart+c]) || found != 0 && sc.mistake == lateCancelIgnoresCart
-		if asRead && (row[rowCanceled]&(1<<c) == 0 || sc.mistake == lateCancelRepeats) {
-			row[rowCanceled] |= 1 << c
-			row[rowFree]++
-			st.acknowledged[0][c] = false
-		}
-	})
+// cancelOfReturned is what the cancel of an order takes from the stock, once its unit has been returned.
+func (sc *scenario) cancelOfReturned() int8 {
+	if sc.mistake == cancelFreesReturned {
+		return -1
+	}
+	return 0
 }
 
-// copiedStates returns the states in which a cart is copied to the archive.
-func (sc *scenario) copiedStates() [2]cartState {
-	if sc.mistake == copyUnsealed {
-		return [2]cartState{placed, ended}
+// lateChangeSteps change an order that is sealed or archived. That makes it an ordinary row of its shard again. The write may
+// come however long after the read.
+func (sc *scenario) lateChangeSteps(all *steps, c int) {
+	for _, each := range []struct {
+		from, to cartState
+		takes    int8
+	}{{placed, returned, -1}, {placed, ended, -1}, {returned, ended, sc.cancelOfReturned()}} {
+		all.addInShard(0, fmt.Sprintf("takes sealed cart %d from state %d to %d", c, each.from, each.to), func(st *state, row *[rowCount]int8) {
+			found := row[rowCart+c]
+			inArchive := st.told.foundArchived[c].has(each.from+sealed) && (found == absent || sc.mistake == lateChangeIgnoresCart)
+			if found == each.from+sealed || inArchive {
+				row[rowCart+c] = each.to
+				row[rowFree] -= each.takes
+				st.acknowledged[0][c] = false
+			}
+		})
 	}
-	return [2]cartState{placed + sealed, ended + sealed}
 }
+
+var sealedStates = [...]cartState{placed + sealed, returned + sealed, ended + sealed}
 
 func (sc *scenario) noteArchiveAnswers(st *state) {
 	sh := &st.shard[0]
 	rows := waitedFor(&sh.primary, &sh.standby, sc.mistake == sealWithoutStandby)
 	archive := waitedFor(&st.archive, &st.archiveStandby, sc.mistake == copyWithoutStandby)
 	for c := range cartsEach {
-		found := sh.primary.row[rowCart+c] // A read waits for no standby.
-		inArchive := found == absent && dateOf(c) <= sh.primary.row[rowHorizon] && st.archive[c] == placed+sealed
-		if sc.lateCancels && sh.isOpen() && (found == placed+sealed || inArchive) {
-			st.told.foundSealed[c].add(found)
+		switch found := sh.primary.row[rowCart+c]; { // A read waits for no standby.
+		case found != absent && sc.mistake != absentIsEnough && sc.mistake != lateChangeIgnoresCart:
+			st.told.foundArchived[c] = 0
+		case found == absent && sc.lateChanges && sh.isOpen() && dateOf(c) <= sh.primary.row[rowHorizon]:
+			st.told.foundArchived[c].add(st.archive[c])
 		}
-		for _, value := range sc.copiedStates() {
+		for _, value := range sealedStates {
 			if rows.open == sh.lossEpoch && rows.row[rowCart+c] == value {
 				st.told.mayCopy[c].add(value)
 			}

@@ -1,5 +1,5 @@
 // Package inventorymodel searches every interleaving of the inventory protocol, within small bounds. It has only tests.
-// The protocol is described in docs/formats/inventory.md.
+// The protocol is described in internal/model/inventory/FORMAT.md.
 //
 // The model has one item, its home, two shards, and the archive of finished carts. Each of those is a range with an
 // asynchronous standby. A transaction is one step, because a range applies it whole, and every cart takes one unit.
@@ -16,7 +16,7 @@
 //	state_test.go       the state, and what bounds a search
 //	invariants_test.go  what must hold
 //	transfers_test.go   units move between the home and the shards
-//	carts_test.go       carts take units, and move to the archive
+//	carts_test.go       carts take units, are returned, and move to the archive and back
 //	reopen_test.go      a shard fails over, and is reopened
 //	durable_test.go     a shard makes its orders wait, and so needs no replay
 //	count_test.go       a caller finds out whether the item is sold out

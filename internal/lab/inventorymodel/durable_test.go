@@ -34,15 +34,16 @@ func (s *shard) mayReplay() bool { return !s.maySkipReplay() || s.generation != 
 
 // answersAtOnce reports whether a write that gives a cart a state is answered before the standby has it.
 func (sc *scenario) answersAtOnce(sh *shard, to cartState) bool {
-	return sh.primary.durability == plain || to == placed && sc.mistake == orderSkipsDurableRow || to == ended && sc.mistake == cancelSkipsDurableRow
+	return sh.primary.durability == plain || to == placed && sc.mistake == orderSkipsDurableRow || to == ended && sc.mistake == cancelSkipsDurableRow ||
+		to == returned && sc.mistake == returnSkipsDurableRow
 }
 
 // show tells somebody of a cart as its shard has it.
 func (sc *scenario) show(st *state, s, c int) {
 	found := st.shard[s].primary.row[rowCart+c]
 	st.acknowledged[s][c] = found == placed
-	if sc.durable && s == 0 && found == ended {
-		st.refunded[c] = true
+	if sc.durable && s == 0 && found >= returned {
+		st.refunded[c] = max(st.refunded[c], found)
 	}
 }
 

@@ -7,7 +7,7 @@ const (
 	unitLost     violation = "a unit was lost, or taken twice"
 	oversold     violation = "more orders were acknowledged than there is stock"
 	orderLost    violation = "an acknowledged order was lost"
-	cancelLost   violation = "an acknowledged cancel was lost"
+	cancelLost   violation = "an acknowledged cancel or return was lost"
 	falseSoldOut violation = "sold_out was answered while a unit was free"
 )
 
@@ -30,9 +30,6 @@ func (st *state) cart(s, c int, row *[rowCount]int8) cartState {
 	found := row[rowCart+c]
 	if found == absent && s == 0 {
 		found = st.archive[c]
-	}
-	if found&^sealed == placed && row[rowCanceled]&(1<<c) != 0 {
-		return ended
 	}
 	return found &^ sealed
 }
@@ -76,7 +73,7 @@ func (sc *scenario) check(st *state) violation {
 				orders++
 				lacksOrder = lacksOrder || st.cart(s, c, &row) != placed
 			}
-			lacksCancel = lacksCancel || s == 0 && st.refunded[c] && st.cart(s, c, &row) != ended
+			lacksCancel = lacksCancel || s == 0 && st.cart(s, c, &row) < st.refunded[c]
 		}
 	}
 	switch {

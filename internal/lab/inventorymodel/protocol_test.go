@@ -36,7 +36,8 @@ const (
 	acceptLossInMidReplay
 
 	copyWithoutStandby
-	copyUnsealed
+	copyReplacesLater
+	deleteIgnoresChange
 	sealWithoutStandby
 
 	undatedIDs
@@ -44,12 +45,13 @@ const (
 	horizonAfterDelete
 	horizonFalls
 
-	lateCancelRepeats
-	lateCancelIgnoresCart
-	lateCancelIsDeleted
+	cancelFreesReturned
+	lateChangeIgnoresCart
+	absentIsEnough
 
 	orderSkipsDurableRow
 	cancelSkipsDurableRow
+	returnSkipsDurableRow
 	readsShowUnconfirmed
 	anyGenerationOpens
 	staleKeeperObeyed
@@ -64,7 +66,8 @@ var (
 	counts      = scenario{stock: 2, grants: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true, counts: true}
 	reopens     = scenario{stock: 1, grants: 1, returns: 1, carts: [shards]int{1, 1}, failovers: 2, oldCells: true}
 	archives    = scenario{stock: 2, grants: 2, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true}
-	lateCancels = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, cancels: true, archives: true, lateCancels: true}
+	lateChanges = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, cancels: true, refunds: true, archives: true, lateChanges: true}
+	refunds     = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, cancels: true, refunds: true, durable: true}
 	durables    = scenario{stock: 1, grants: 1, carts: [shards]int{1, 0}, failovers: 2, holds: true, cancels: true, durable: true}
 	twoDates    = scenario{stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true}
 )
@@ -101,8 +104,9 @@ func TestTheProtocolKeepsItsInvariants(t *testing.T) {
 		"the archive, with accepted loss":   archives.lossy(),
 		"the archive, with ids of two ages": twoDates,
 		"a durable shard":                   durables,
-		"late cancels":                      lateCancels,
-		"late cancels, with accepted loss":  lateCancels.lossy(),
+		"returns in a durable shard":        refunds,
+		"late changes":                      lateChanges,
+		"late changes, with accepted loss":  lateChanges.lossy(),
 	})
 }
 
@@ -118,7 +122,7 @@ func TestTheProtocolKeepsItsInvariantsInLargerSearches(t *testing.T) {
 		"reopening":                              {stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2, oldCells: true},
 		"the archive":                            {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true, acceptLoss: true},
 		"a durable shard":                        {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 2, holds: true, cancels: true, durable: true},
-		"late cancels, whose unit is sold again": {stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, archives: true, lateCancels: true, acceptLoss: true},
+		"late changes, whose unit is sold again": {stock: 1, grants: 1, carts: [shards]int{2, 0}, failovers: 1, archives: true, lateChanges: true, acceptLoss: true},
 	})
 }
 
@@ -151,21 +155,23 @@ func TestEveryMistakeIsCaught(t *testing.T) {
 		freeCopyEarly:         {"the old copy is freed before settled is on the standby", reopens, unitMade},
 		acceptLossInMidReplay: {"an operator accepts the loss after a replay has begun", reopens.lossy(), unitMade},
 
-		copyWithoutStandby: {"a cart is deleted before the archive's standby has it", archives, unitLost},
-		copyUnsealed:       {"a cart that can still be canceled is copied to the archive", archives, unitMade},
-		sealWithoutStandby: {"a cart is copied before its shard's standby has the seal", archives.lossy(), unitMade},
+		copyWithoutStandby:  {"a cart is deleted before the archive's standby has it", archives, unitLost},
+		copyReplacesLater:   {"a late copy replaces a later one in the archive", lateChanges, unitMade},
+		deleteIgnoresChange: {"a cart is deleted though it has changed since its copy", lateChanges, unitMade},
+		sealWithoutStandby:  {"a cart is copied before its shard's standby has the seal", archives.lossy(), unitMade},
 
 		undatedIDs:         {"an id has no date", archives, unitLost},
 		cancelIgnoresDate:  {"a cancel does not check the id's date", archives, unitLost},
 		horizonAfterDelete: {"the horizon is raised after the delete", archives, unitLost},
 		horizonFalls:       {"the horizon is set to the date of the last cart deleted", twoDates, unitLost},
 
-		lateCancelRepeats:     {"a late cancel does not check its own row", lateCancels, unitMade},
-		lateCancelIgnoresCart: {"a late cancel does not check the cart's row", lateCancels.lossy(), unitMade},
-		lateCancelIsDeleted:   {"the row of a late cancel is deleted with its cart", lateCancels, unitMade},
+		cancelFreesReturned:   {"a cancel frees the units that were returned", refunds, unitMade},
+		lateChangeIgnoresCart: {"a change of an archived order does not check the cart's row", lateChanges, unitMade},
+		absentIsEnough:        {"it checks that the row is absent, and not that it has been since the read", lateChanges, unitMade},
 
 		orderSkipsDurableRow:  {"a plain order does not check that its shard is plain", durables, orderLost},
 		cancelSkipsDurableRow: {"a plain cancel does not check that its shard is plain", durables, cancelLost},
+		returnSkipsDurableRow: {"a plain return does not check that its shard is plain", refunds, cancelLost},
 		readsShowUnconfirmed:  {"a read or the feed shows an order that the standby lacks", durables, orderLost},
 		anyGenerationOpens:    {"a shard opens with no replay for the row of an earlier generation", durables, cancelLost},
 		staleKeeperObeyed:     {"a keeper with an old map deletes the row of a later generation", durables, cancelLost},

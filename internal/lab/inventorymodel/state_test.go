@@ -23,7 +23,8 @@ type scenario struct {
 	cancels     bool // Orders, and ids that have no cart yet, may be canceled.
 	counts      bool // A caller counts the stock, and may answer sold_out.
 	archives    bool // The finished carts of shard 0 move to the archive.
-	lateCancels bool // A sealed order may be canceled.
+	refunds     bool // An order's unit may be returned to the stock. The order stands.
+	lateChanges bool // So it may, or the order may be canceled, once it is sealed or archived.
 	oldCells    bool // A failed cell stays away for a while, and its copy is freed after a reopening.
 	acceptLoss  bool // An operator may reopen a shard without its dropped writes.
 	durable     bool // Shard 0 may be made durable, and plain again.
@@ -31,20 +32,21 @@ type scenario struct {
 	mistake mistake
 }
 
-// A cartState is also a bit's number in a cartStates.
+// A cartState only rises, so it stands for the cart's version too. It is also a bit's number in a cartStates.
 type cartState = int8
 
 const (
 	absent cartState = iota
 	held
 	placed
-	ended // Canceled or expired.
+	returned // Its unit is back in stock.
+	ended    // Canceled or expired.
 
-	sealed cartState = 4 // Added to placed or ended: the cart never changes again.
+	sealed cartState = 8 // Added to the state of a finished cart: it may be copied to the archive.
 )
 
 // cartStates is a set.
-type cartStates uint8
+type cartStates uint16
 
 func (set cartStates) has(s cartState) bool { return set&(1<<s) != 0 }
 func (set *cartStates) add(s cartState)     { *set |= 1 << s }
@@ -60,10 +62,9 @@ const (
 	rowFree = iota
 	rowReceived
 	rowReturned
-	rowHorizon  // No new cart may have an id that is dated this early. Cart c is dated c+1.
-	rowCanceled // A bit for each cart that was canceled after it had been sealed.
-	rowCart     // The first cart's state. The others follow it.
-	rowCount    = rowCart + cartsEach
+	rowHorizon // No new cart may have an id that is dated this early. Cart c is dated c+1.
+	rowCart    // The first cart's state. The others follow it.
+	rowCount   = rowCart + cartsEach
 )
 
 // shardRows are one copy of a shard's rows.
@@ -110,7 +111,7 @@ type state struct {
 
 	// For the checker: the carts that a shopper was told are placed, and has not canceled.
 	acknowledged [shards][cartsEach]bool
-	refunded     [cartsEach]bool // Those of shard 0 whose cancel was shown, in a scenario with durable.
+	refunded     [cartsEach]cartState // The last return or cancel that was shown in shard 0, in a scenario with durable.
 }
 
 // told is what the answers so far may have said to any caller.
@@ -119,8 +120,8 @@ type told struct {
 	mayCopy           [cartsEach]cartStates // What may be written to the archive.
 	archived          [cartsEach]cartStates // What the archive has acknowledged.
 
-	// What a cancel may have read in the row of an order that it found sealed. Absent means that it was in the archive.
-	foundSealed [cartsEach]cartStates
+	// What a caller may have read in the archive, if the cart's row has been absent ever since that caller read the shard.
+	foundArchived [cartsEach]cartStates
 
 	// These are used only with a mistake.
 	forgotten [shards]int8 // The grants up to this total will never be delivered again.

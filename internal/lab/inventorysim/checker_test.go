@@ -60,6 +60,8 @@ type cart struct {
 	acknowledged bool        // As placed.
 	waited       bool        // With wait_remote.
 	lossEpoch    fleet.Epoch // The shard's, when the latest acknowledged call began.
+
+	revisions // See orders_test.go.
 }
 
 func newChecker(w *world) *checker {
@@ -142,11 +144,17 @@ func (ck *checker) check() {
 	ck.checkLimits(shards)
 }
 
+func recordIn(value []byte) inventory.Record {
+	record, err := inventory.DecodeRecord(value)
+	must(err)
+	return record
+}
+
 func (ck *checker) checkCart(c *cart, shard, archive rows) {
 	row, inShard := shard[c.keyInShard]
 	archived, inArchive := archive[c.keyInArchive]
-	if inShard && inArchive && !bytes.Equal(row.Value, archived.Value) {
-		ck.w.failf("invariant 2: cart %v is in the archive, and differs in its shard", c.id)
+	if inShard && inArchive && !bytes.Equal(row.Value, archived.Value) && recordIn(row.Value).Version <= recordIn(archived.Value).Version {
+		ck.w.failf("invariant 2: cart %v is in the archive, and differs in its shard, which has no later version", c.id)
 	}
 	if !inShard {
 		row = archived
@@ -154,18 +162,14 @@ func (ck *checker) checkCart(c *cart, shard, archive rows) {
 	if !bytes.Equal(row.Value, c.value) {
 		c.value, c.record = row.Value, inventory.Record{}
 		if row.Value != nil {
-			var err error
-			c.record, err = inventory.DecodeRecord(row.Value)
-			must(err)
+			c.record = recordIn(row.Value)
 		}
 	}
-	if _, marked := shard[strings.Replace(c.keyInShard, "/cart/", "/canceled/", 1)]; marked {
-		if !c.record.Sealed || c.record.State != inventory.Placed || !c.cancelSent {
-			ck.w.failf("invariant 2: cart %v is marked as a sealed order that was canceled, and is %+v", c.id, c.record)
-		}
-		c.value, c.record.State = []byte("marked"), inventory.Canceled
+	ck.checkRevisions(c)
+	var units []inventory.Line
+	if c.record.State == inventory.Held || c.record.State == inventory.Placed {
+		units = c.record.Lines
 	}
-	units := c.record.Units()
 	switch {
 	case units != nil && !slices.ContainsFunc(c.asked, func(lines []inventory.Line) bool { return slices.Equal(lines, units) }):
 		ck.w.failf("invariant 2: cart %v has the lines %v, which nobody asked for", c.id, units)
@@ -175,7 +179,7 @@ func (ck *checker) checkCart(c *cart, shard, archive rows) {
 		ck.w.failf("invariant 3: the cancel of order %v was acknowledged, and it is %v", c.id, c.record.State)
 	case c.shownEnded && units != nil:
 		ck.w.failf("invariant 3: cart %v was shown to have ended, and is %v", c.id, c.record.State)
-	case ck.mustBePlaced(c) && (c.record.State != inventory.Placed || !bytes.Equal(c.record.Order, c.order)):
+	case ck.mustBePlaced(c) && (c.record.State != inventory.Placed || !c.mayHaveText(c.record.Order)):
 		ck.w.failf("invariant 3: order %v was acknowledged, and is %v", c.id, c.record.State)
 	}
 }

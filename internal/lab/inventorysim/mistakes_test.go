@@ -37,6 +37,14 @@ func skipStandbyToCancel(cmd *kv.Command, op *kv.Op) {
 	}
 }
 
+func skipStandbyToReturn(cmd *kv.Command, op *kv.Op) {
+	if record, _ := inventory.DecodeRecord(op.Value); record.State == inventory.Placed && record.Returned != nil && !record.Sealed {
+		skipStandby(cmd, op)
+	}
+}
+
+func checkOnlyAbsence(_ *kv.Command, op *kv.Op) { op.If = kv.Condition{Test: kv.IfAbsent} }
+
 // only limits a change to the operations with one test.
 func only(test kv.Test, change func(*kv.Command, *kv.Op)) func(*kv.Command, *kv.Op) {
 	return func(cmd *kv.Command, op *kv.Op) {
@@ -89,7 +97,10 @@ func TestEveryPlantedMistakeIsCaught(t *testing.T) {
 		in("a cart takes units that the shard lacks", carts, kv.Add, "/free", dropGuard),
 		in("a retry does not check the cart's row", carts, kv.Put, "/cart/", only(kv.IfAbsent, dropCondition)),
 		in("a change does not check the cart's row", carts, kv.Put, "/cart/", only(kv.IfValue, dropCondition)),
-		in("a sealed order is canceled twice", carts, kv.Put, "/canceled/", dropCondition),
+		in("a change of an archived order only checks that its row is absent", carts, kv.Put, "/cart/", only(kv.IfAbsentSince, checkOnlyAbsence)),
+		in("a late copy replaces a later one in the archive", archive, kv.Put, "", dropCondition),
+		in("a cart is deleted though it has changed since its copy", carts, kv.Delete, "/cart/", dropCondition),
+		in("the return of an order that waited does not", carts, kv.Put, "/cart/", skipStandbyToReturn),
 		in("a cart is a key with a ttl", carts, kv.Put, "/cart/", func(_ *kv.Command, op *kv.Op) { op.TTL = time.Second }),
 		in("an order ignores wait_remote", carts, kv.Put, "/cart/", only(kv.IfAbsent, skipStandby)),
 		in("the cancel of an order that waited does not", carts, kv.Put, "/cart/", only(kv.IfValue, skipStandbyToCancel)),

@@ -140,7 +140,7 @@ func (st story) repairAndSellOut() {
 		found, err := st.inv.Cart(st.driver(), id)
 		st.require(err == nil && found.State != inventory.Held, "cart %v is %v: %v", id, found.State, err)
 		c := st.checker.addCart(id, found.Lines)
-		c.asked, c.mayExist, c.cancelSent = append(c.asked, found.Lines), 1, true
+		c.asked, c.mayExist, c.cancelSent, c.untracked = append(c.asked, found.Lines), 1, true, true
 	}
 	st.checker.check()
 	st.stock("mug", 1)

@@ -22,6 +22,7 @@ func TestSeeds(t *testing.T) {
 		"place ok", "place duplicate", "place duplicate from the archive", "place sold_out", "place unavailable", "place unknown",
 		"place shard_closed", "place cart_ended", "hold ok", "cancel ok", "cancel of a sealed order", "exact count", "removal ok",
 		"removal sold_out", "replayed", "replayed a later page", "loss accepted", "order given up", "process died",
+		"return ok", "return duplicate", "return unknown", "return of an archived order", "update ok", "update version_changed", "cancel order_final",
 	})
 }
 
@@ -176,6 +177,7 @@ func (s *sale) process(process *actor.Task) {
 	for range 2 {
 		every(300*ms, func(d driver) { s.shop(inv, d) })
 	}
+	every(500*ms, func(d driver) { s.revise(inv, d) })
 	every(2*time.Second, func(d driver) {
 		s.addStock(inv, d, pick(s.world, s.checker.items...), pick[int64](s.world, 1, 2, 5, 5, -1, -4))
 	})
@@ -241,10 +243,10 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 		s.write("hold", c, lines, func() (inventory.Cart, error) { return inv.Hold(d, c.id, lines, s.upTo(2*time.Second)) })
 	case 3:
 		c.cancelSent = true
-		waited := c.waited
+		waited, sealed := c.waited, c.record.Sealed
 		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id, false, c.countOrder(-1)...) })
 		c.refunded = c.refunded || ok && waited
-		if answer.Sealed && !answer.Duplicate {
+		if ok && sealed && !answer.Duplicate {
 			s.seen["cancel of a sealed order"]++
 		}
 	case 4:

@@ -3,7 +3,7 @@ package mutants
 import "slices"
 
 // NextRelease is no bug. It stands for a later release, for the tests of rolling upgrades: its protocol has a new kind of log
-// entry, at which today's build halts.
+// entry, at which today's build halts. It logs the first that it applies, so that a drill can tell that the format has changed.
 var NextRelease = Bug{
 	Name:  "next-release",
 	Story: "once the next protocol is active, every write is a new kind of log entry",
@@ -21,7 +21,9 @@ func nextRelease(gate string) []edit {
 	const apply, serve = "internal/replication/replica/apply.go", "internal/replication/replica/serve.go"
 	readers := []edit{
 		{"internal/model/release/release.go", "Newest Protocol = ", "Newest Protocol = 1 + "},
-		{apply, "case entryEffects:", "case entryEffects, 200:"},
+		{apply, "import (", "import (\n\tonce \"sync\""},
+		{apply, "type Use uint8", "type Use uint8\n\nvar announce = once.OnceFunc(func() { println(\"applied an entry of the next release\") })"},
+		{apply, "case entryEffects:", "case entryEffects, 200:\n\t\tif entry.Data[0] == 200 {\n\t\t\tannounce()\n\t\t}"},
 		{apply, "entry.Data[0] == entryEffects", "(entry.Data[0] == entryEffects || entry.Data[0] == 200)"},
 	}
 	writer := []edit{

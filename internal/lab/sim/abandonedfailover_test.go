@@ -11,7 +11,7 @@ import (
 )
 
 // In these, a restored directory fences a span that has moved since, and the failover is never finished.
-// See journal/2420-an-abandoned-failover-undid-a-move.md.
+// See journal/bugs/2420-an-abandoned-failover-undid-a-move.md.
 
 // moveWithoutStandby replaces a span's standby and moves the span, and the first standby hears of neither. It returns a
 // backup of the directory from before that.
@@ -103,7 +103,7 @@ func TestStoryATableKeepsItsWritesThoughAnOperatorOverrulesItsMoveFromAFreedCopy
 	settings := plainFleet()
 	settings.cells = 4
 	tellOfFleet(t, settings, func(sc *scene) {
-		sc.shoppers.running = false // The operator gives other spans two homes, as docs/cells.md warns.
+		sc.shoppers.running = false // The operator gives other spans two homes, as docs/operations/recovery.md warns.
 		first := sc.span()
 		before := sc.moveWithoutStandby(sc.span)
 		sc.expect("the old home had freed its copy", func() bool { return sc.home.latest.Abandons(first.Bounds(first.Home)) })

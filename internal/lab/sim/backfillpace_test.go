@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// docs/overload.md says that a backfill's least pace rises over two minutes to four times that at which its span is written.
+// A backfill's least pace rises over two minutes to four times that at which its span is written.
 // Every page says here that its home is overloaded, and takes 800 ms to come.
 func TestStoryABackfillFromAFarAndOverloadedHomeOvertakesItsSpansWrites(t *testing.T) {
 	const perSecond, size, measured = 8, 4 << 10, 15 * time.Second

@@ -28,6 +28,8 @@ type soldCart struct {
 	sent    [inventory.Expired + 1]int // For each state, the calls that asked for it and have not been refused.
 	waited  bool                       // It was placed with wait_remote.
 	endedAt time.Duration              // When it was first known to have no more units.
+
+	returnSent, returned bool // It has at most one return, of one unit.
 }
 
 type stockDelivery struct {
@@ -91,10 +93,29 @@ func (s *cartSale) change(cart *soldCart, to inventory.State, call func() (inven
 	if answer.Fetched {
 		s.note(cartFetched, nil)
 	}
-	if answer.Sealed && !answer.Duplicate {
+	if wasSealed := answer.Waited && !cart.waited && !s.durable; wasSealed && to == inventory.Canceled && !answer.Duplicate {
 		s.note(cartLateCancel, nil)
 	}
 	s.observe(cart, before, answer.Record)
+}
+
+// takeBack returns a unit of a cart that is known to have been an order.
+func (c *cartCaller) takeBack(d inventory.Driver, cart *soldCart) {
+	if cart.known != inventory.Placed {
+		return
+	}
+	cart.returnSent = true
+	wasReturned := cart.returned
+	answer, err := c.inv.Return(d, cart.id, inventory.Return{RequestID: "parcel", Lines: []inventory.Line{{Item: cart.lines[0].Item, Quantity: 1}}}, false)
+	if err != nil {
+		c.checkFailure(err)
+		return
+	}
+	if wasReturned && !answer.Duplicate || len(answer.Returned) != 1 || answer.Returned[0].Quantity != 1 {
+		c.failf("P25: a unit of cart %v was returned twice, or not at all: %+v", cart.id, answer)
+	}
+	cart.returned = true
+	c.note(cartReturned, nil)
 }
 
 func (c *cartCaller) read(d inventory.Driver, cart *soldCart) { _, _ = c.readCart(d, cart) }
@@ -205,11 +226,11 @@ func (s *cartSale) checkBooks(t *actor.Task) {
 		left[delivery.Item] += delivery.Quantity
 	})
 	actor.Each(t, s.carts, func(t *actor.Task, cart *soldCart) {
-		units := c.finishCart(c.driver(t, patience), cart)
-		for _, line := range units {
+		found := c.finishCart(c.driver(t, patience), cart)
+		for _, line := range found.Units() {
 			left[line.Item] -= line.Quantity
 		}
-		if shard, _ := s.layout().ShardOf(cart.id); len(units) > 0 {
+		if shard, _ := s.layout().ShardOf(cart.id); found.State == inventory.Placed {
 			orders[shard]++
 		}
 	})
@@ -231,25 +252,28 @@ func (s *cartSale) checkBooks(t *actor.Task) {
 	}
 }
 
-// finishCart returns the units that a cart keeps. It cancels one that an expiry or a late write could change during the count.
-func (c *cartCaller) finishCart(d inventory.Driver, cart *soldCart) []inventory.Line {
+// finishCart returns a cart as it will stay. It cancels one that an expiry or a late write could change during the count.
+func (c *cartCaller) finishCart(d inventory.Driver, cart *soldCart) inventory.Record {
 	switch shard, _ := c.layout().ShardOf(cart.id); {
 	case slices.Contains(c.durableCells, shard.Cell) || !c.lossAccepted[shard]:
 	case cart.waited:
-		cart.known = inventory.Placed
+		cart.known, cart.returned = inventory.Placed, false
 	default:
-		cart.known = 0
+		cart.known, cart.returned = 0, false
 	}
 	found, err := c.readCart(d, cart)
 	if err != nil {
 		c.failf("%v", err)
 	}
-	inDoubt := slices.ContainsFunc(cart.sent[found.State+1:], func(calls int) bool { return calls > 0 })
-	if found.State == inventory.Held || inDoubt {
-		c.cancel(d, cart)
-		return nil
+	if cart.returned && len(found.Returned) == 0 {
+		c.failf("P26: a return of cart %v was acknowledged, and it is %+v", cart.id, found)
 	}
-	return found.Units()
+	inDoubt := slices.ContainsFunc(cart.sent[found.State+1:], func(calls int) bool { return calls > 0 })
+	if found.State == inventory.Held || inDoubt || cart.returnSent && len(found.Returned) == 0 {
+		c.cancel(d, cart)
+		return inventory.Record{}
+	}
+	return found
 }
 
 func (g *globe) listRows(table inventory.Table) iter.Seq2[kv.Item, error] {
@@ -259,7 +283,7 @@ func (g *globe) listRows(table inventory.Table) iter.Seq2[kv.Item, error] {
 				continue
 			}
 			for _, row := range g.dump(span, span.Home) {
-				if !yield(kv.Item{Found: true, Key: row.Key, Value: row.Row.Value}, nil) {
+				if !kv.IsFeedKey(row.Position, row.Key) && !yield(kv.Item{Found: true, Key: row.Key, Value: row.Row.Value}, nil) {
 					return
 				}
 			}

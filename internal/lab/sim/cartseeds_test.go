@@ -27,6 +27,7 @@ const (
 	cartShardClosed Happening = "carts that found their shard closed"
 	cartReplayed    Happening = "acknowledged orders that a failover dropped"
 	cartLateCancel  Happening = "archived orders canceled"
+	cartReturned    Happening = "orders returned in part"
 	cartCallerDied  Happening = "callers that died"
 	cartLossAgreed  Happening = "shards whose loss was accepted"
 	cartRepaired    Happening = "inventories repaired"
@@ -35,7 +36,7 @@ const (
 func TestCartSeeds(t *testing.T) {
 	leaveToFullRun(t)
 	sweep(t, runCarts, seedsToRun(quickCartSeeds), enoughCartSeeds, Happenings{
-		cartFetched, cartInDoubt, cartSoldOut, cartShardClosed, cartReplayed, cartLateCancel, cartCallerDied, cartLossAgreed, cartRepaired,
+		cartFetched, cartInDoubt, cartSoldOut, cartShardClosed, cartReplayed, cartLateCancel, cartReturned, cartCallerDied, cartLossAgreed, cartRepaired,
 	})
 }
 
@@ -214,7 +215,7 @@ func (c *cartCaller) run() {
 				c.deliver(d, pick(c.dice, c.deliveries...))
 			case n < 9 && len(c.carts) > 0:
 				old := pick(c.dice, c.carts[max(0, len(c.carts)-pick(c.dice, 10, 300)):]...)
-				pick(c.dice, c.place, c.read, c.cancel)(d, old)
+				pick(c.dice, c.place, c.read, c.cancel, c.takeBack)(d, old)
 			default:
 				pick(c.dice, c.place, c.place, c.hold)(d, c.newCart(d))
 			}

@@ -50,9 +50,16 @@ func (m *machine) stepClock(skew time.Duration) {
 	m.skew = skew
 	m.voteWrongUntil = s.now + voteLifetime
 	s.clients.ledger.ClockError = clockError
-	if slices.ContainsFunc(s.besides(m), (*machine).mayVoteWrong) {
+	if m.anotherClockMayVoteWrong() {
 		s.clients.ledger.ClocksStepped = true
 	}
+	for _, sibling := range m.siblings() {
+		sibling.stepClock(skew)
+	}
+}
+
+func (m *machine) anotherClockMayVoteWrong() bool {
+	return slices.ContainsFunc(m.site.besides(m), func(other *machine) bool { return other.mayVoteWrong() && !m.sharesHostWith(other) })
 }
 
 // mayVoteWrong reports whether some node may count a wrong reading of the machine's clock.
@@ -62,7 +69,7 @@ func (m *machine) mayVoteWrong() bool { return m.skew != 0 || m.site.now < m.vot
 // founder has only its own clock.
 func (m *machine) jumpClock() bool {
 	s := m.site
-	if len(s.latest.Group().Voters()) < 3 || slices.ContainsFunc(s.besides(m), (*machine).mayVoteWrong) {
+	if len(s.latest.Group().Voters()) < 3 || m.anotherClockMayVoteWrong() {
 		return false
 	}
 	s.note(clockJumped, nil)

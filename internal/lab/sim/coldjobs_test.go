@@ -209,7 +209,7 @@ func TestStoryACellThatRestartedWithoutTheDirectoryChangesJobsOnExhaustedDisks(t
 	})
 }
 
-// See journal/2801-provisional-requests-pile-up.md.
+// See journal/bugs/2801-provisional-requests-pile-up.md.
 func TestStoryRequestsDoNotPileUpInTheMetadataRangeWhileTheDirectoryIsDown(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0

@@ -47,9 +47,12 @@ func (s *cartSale) endOnceAKeeperIsOverruled() {
 	for _, span := range s.chronicle.Map.Spans {
 		_, _, ofInventory := inventory.SplitTableName(span.Table)
 		s.hadKeeper[span.Home] = s.hadKeeper[span.Home] || len(span.WithoutCandidate().Keepers()) > 0
-		if ofInventory && slices.ContainsFunc(span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Uncertain && s.hadKeeper[r.Copy] }) {
-			s.note(cartKeeperOverruled, nil)
-			panic(stopped{})
+		for _, r := range span.RetiredCopies {
+			if ofInventory && r.Uncertain && s.hadKeeper[r.Copy] {
+				s.must(s.chronicle.MayLoseAnything(r.Cell), "P30: nobody has accepted an unknown loss, and a failover has left %s", describeSpan(span))
+				s.note(cartKeeperOverruled, nil)
+				panic(stopped{})
+			}
 		}
 	}
 	s.after(50*ms, s.endOnceAKeeperIsOverruled)

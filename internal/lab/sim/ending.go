@@ -211,6 +211,6 @@ func (s *site) hasSpare(h *history, lost *machine) bool {
 	}
 	return slices.ContainsFunc(s.machines, func(spare *machine) bool {
 		crowd := s.those(func(m *machine) bool { return m != lost && holds(m) && m.domain == spare.domain })
-		return !holds(spare) && len(crowd) < len(h.With(cell.Voter, cell.Incoming))/2
+		return !holds(spare) && !slices.ContainsFunc(crowd, spare.sharesHostWith) && len(crowd) < len(h.With(cell.Voter, cell.Incoming))/2
 	})
 }

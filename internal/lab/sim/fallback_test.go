@@ -13,7 +13,7 @@ import (
 )
 
 // In these stories a home is lost while its span has no standby, but still keeps the last one.
-// See journal/5500-a-kept-standby-could-not-be-promoted.md.
+// See journal/bugs/5500-a-kept-standby-could-not-be-promoted.md.
 
 // adoptAfterRestart is for a home whose standby is down.
 func (g *globe) adoptAfterRestart(home *site) {

@@ -332,7 +332,7 @@ func TestStoryTasksThatStartAndEndDoNotUseUpTheReserve(t *testing.T) {
 	})
 }
 
-// See journal/2383-two-methods-had-one-name.md.
+// See journal/bugs/2383-two-methods-had-one-name.md.
 func TestStoryAHomeWithASchedulerRenewsItsLeasesByWayOfAThirdCell(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0

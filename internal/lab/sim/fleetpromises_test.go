@@ -10,7 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// These are the fault schedules of P4 to P8, P15 and P20 in docs/promises.md.
+// These are the fault schedules of P4 to P8, P15 and P20 in docs/promises/README.md.
 
 func TestStoryARetryGetsItsFirstAnswerAfterAMoveAndAPromotion(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {

@@ -50,7 +50,7 @@ func (sc *scene) loadSteadily(span fleet.Span, perSecond, valueSize int) *steady
 }
 
 // P16. A lost cell's shoppers flood the span's new home, which backfills a new standby in a neighbor with slow disks. The first
-// pulls are late, so they find some seconds of the flood. See journal/1500-an-heirs-streams-starve-its-standby.md.
+// pulls are late, so they find some seconds of the flood. See journal/bugs/1500-an-heirs-streams-starve-its-standby.md.
 func TestStoryANeighborKeepsItsTrafficAsABackfillBeginsBehindAFlood(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `the neighbor kept only`, Soak: true}) {
 		return

@@ -187,7 +187,7 @@ func (st *stage) returnFromMissedChanges() {
 	st.insist(s.families, count)
 	limit := 20 * time.Second
 	if trusts {
-		limit += 2 * time.Minute // A trusted replica takes a minute to believe that it has left; see journal/1000.
+		limit += 2 * time.Minute // A trusted replica takes a minute to believe that it has left; see journal/bugs/1000.
 	}
 	m := &mishap{stage: st}
 	st.must(st.until(limit, m.isSettled), "the cell did not settle: %v; %v", m.mapTrouble(), m.replicaTrouble())

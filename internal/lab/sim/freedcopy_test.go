@@ -9,9 +9,9 @@ import (
 )
 
 // In these, an operator has a restored directory overrule a history in which a cell freed its copy of a span.
-// See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
+// See journal/bugs/2421-a-span-that-is-given-back-to-a-freed-copy.md.
 
-// tellOfAFreedCopy stops the shoppers, because the operator gives other spans two homes, as docs/cells.md warns.
+// tellOfAFreedCopy stops the shoppers, because the operator gives other spans two homes, as docs/operations/recovery.md warns.
 func tellOfAFreedCopy(t *testing.T, story func(*scene)) {
 	settings := plainFleet()
 	settings.cells = 4

@@ -51,6 +51,8 @@ type fleetSettings struct {
 	unruliness float64       // The share of commands and answers that are lost, and late.
 	drift      float64       // The most by which a monotonic clock runs fast.
 
+	keepBesideStandby bool // See directory.Pace.
+
 	logSize     int // Of a keeper's log. Zero for the default.
 	backlog     uint64
 	retryWindow time.Duration
@@ -111,6 +113,8 @@ type globe struct {
 	operator  *operator
 	promoted  map[string]promotions // By the cell that was failed over.
 
+	cutsInDoubt map[string]bool // By the ID of a failover's record.
+
 	cellWentBack bool // A cell other than the directory has lost data, so streams may say so.
 
 	overruled []keyspace.Bounds // The copies that an operator has taken back to an earlier epoch. Their streams may say so too.
@@ -141,7 +145,7 @@ func playFleet(w *world, settings fleetSettings, script func(*globe)) (outcome O
 	g := &globe{world: w, settings: settings, chronicle: fleetcheck.New(), learned: func(fleet.Span) {}}
 	g.routes.farDelay, g.shoppers, g.operator = settings.farDelay, newShoppers(g), &operator{globe: g}
 	w.streamThresholds.LogSize = settings.logSize
-	g.promoted = map[string]promotions{}
+	g.promoted, g.cutsInDoubt = map[string]promotions{}, map[string]bool{}
 	g.operator.reported = map[string]adminapi.FailoverRecord{}
 	defer func() {
 		if v := recover(); v != nil && v != (stopped{}) {
@@ -218,6 +222,7 @@ func (g *globe) survivors() []*site {
 // learn takes a map that a cell has stored.
 func (g *globe) learn(m *fleet.Map) {
 	before := g.chronicle.Map
+	g.noteDoubtfulCuts(m)
 	for _, s := range g.chronicle.Learn(m) {
 		g.tracef(nil, "the map has %s", describeSpan(s))
 		for _, old := range before.Spans {

@@ -134,7 +134,9 @@ func (o *hastyOperator) parseJob(key string, value []byte) fleet.DroppedJob {
 }
 
 func (o *hastyOperator) mustListJob(r *receipt, req jobRequest) {
-	listed := slices.ContainsFunc(o.jobs, func(j fleet.DroppedJob) bool { return j.Spec.Name == req.name && req.isIn(j) })
+	listed := slices.ContainsFunc(o.jobs, func(j fleet.DroppedJob) bool {
+		return j.Spec.Name == req.name && j.Outcome != fleet.OutcomeSwept && req.isIn(j)
+	})
 	o.must(listed, "a lost job: no home has, and no salvage listed, the request (%s) for %v", req.kind, r)
 	o.tally[req.kind]++
 }

@@ -75,6 +75,7 @@ func (o *hastyOperator) giveUp(s *site) {
 	o.failOverAs(adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: true})
 	held, owed := o.held[s], slices.DeleteFunc(slices.Clone(o.all), func(r *receipt) bool { return r.excused })
 	o.excuseAllBut(s, nil)
+	o.noteGivenUp()
 	before := o.chronicle.Map
 	_, err := ask[adminapi.Forgotten](o.directory, directory.MethodForget, adminapi.ForgetRequest{Cell: s.name, All: true})
 	for _, span := range before.Spans {

@@ -113,31 +113,93 @@ func TestStoryASalvageListsNoJobAfterAPlainFailover(t *testing.T) {
 // A sweep takes a job from 10 minutes after its end, and the old home may return much later.
 func TestStoryASalvageListsNoJobThatItsNewHomeHasSwept(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
-		service.Spec.Count = 0
-		sc.acceptJob(service)
-		key := append(engine.ShardOf(service.Spec.Name).Prefix(), service.Spec.Name...)
-		run := func(op kv.Op) (row kv.Item) {
-			sc.await("an operation on the job's row", func() error {
-				err := errors.New("it was not answered")
-				newOrderLog(sc.globe, nil).send(sc.jobShard(service).Home, kv.Command{Ops: []kv.Op{op}}, func(result kv.Result) {
-					if result.Code == kv.OK {
-						row, err = result.Items[0], nil
-					}
-				})
-				sc.wait(time.Second)
-				return err
-			})
-			return row
-		}
-		sc.isolate(sc.home)
-		run(kv.Op{Kind: kv.Put, Key: key, Value: run(kv.Op{Kind: kv.Get, Key: key}).Value}) // As news of a task would.
-		sc.failOver(sc.home, anyLoss)
-		run(kv.Op{Kind: kv.Delete, Key: key})
-		sc.heal()
-		sc.settle()
+		sc.sweepAfterFailover(service, func() { sc.failOver(sc.home, anyLoss) })
 		jobs := sc.salvagedJobs()
 		sc.must(len(jobs) == 0, "the salvage lists %+v", jobs)
 	})
+}
+
+// The standby has restarted, so nothing shows that it had the job.
+func TestStoryASalvageThatMayListASweptJobIsUncertain(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.sweepAfterFailover(service, func() {
+			powerCycle(sc.standby)
+			sc.wait(10 * time.Second)
+			sc.mustFailOverAtAnyCost(sc.home)
+		})
+		pages := newOrderLog(sc.globe, nil).salvagePages(sc.home)
+		i := slices.IndexFunc(pages, func(page fleet.SalvagePage) bool { return len(page.Jobs) > 0 })
+		sc.must(i >= 0, "the scene is not set: no job is listed")
+		sc.must(pages[i].Uncertain, "a job that was kept is listed as certain: %+v", pages[i])
+	})
+}
+
+// sweepAfterFailover has a job's old home rewrite its row unseen, and the new home delete it.
+func (sc *scene) sweepAfterFailover(service *jobcheck.Order, failOver func()) {
+	service.Spec.Count = 0
+	sc.acceptJob(service)
+	sc.isolate(sc.home)
+	sc.onRowOf(service, kv.Op{Kind: kv.Put, Value: sc.onRowOf(service, kv.Op{Kind: kv.Get}).Value}) // As news of a task would.
+	failOver()
+	sc.onRowOf(service, kv.Op{Kind: kv.Delete})
+	sc.heal()
+	sc.settle()
+}
+
+func (sc *scene) onRowOf(job *jobcheck.Order, op kv.Op) (row kv.Item) {
+	op.Key = append(engine.ShardOf(job.Spec.Name).Prefix(), job.Spec.Name...)
+	sc.await("an operation on the job's row", func() error {
+		err := errors.New("it was not answered")
+		newOrderLog(sc.globe, nil).send(sc.jobShard(job).Home, kv.Command{Ops: []kv.Op{op}}, func(result kv.Result) {
+			if result.Code == kv.OK {
+				row, err = result.Items[0], nil
+			}
+		})
+		sc.wait(time.Second)
+		return err
+	})
+	return row
+}
+
+// The span goes on from disks on which the job still runs. The kept copy has no row of it left.
+func TestStoryASalvageListsAJobThatItsCopyHasStoppedAndSwept(t *testing.T) {
+	for name, recovery := range map[string]func(sc *scene, kept *jobcheck.Order, restoreHome, restoreStandby func()){
+		"a failover": func(sc *scene, _ *jobcheck.Order, _, restoreStandby func()) {
+			sc.isolate(sc.home)
+			restoreStandby()
+			sc.wait(10 * time.Second)
+			sc.mustFailOverAtAnyCost(sc.home)
+			sc.heal()
+		},
+		"an adoption": func(sc *scene, kept *jobcheck.Order, restoreHome, _ func()) {
+			restoreStandby := sc.standby.prepareRestore()
+			sc.acceptJob(sc.jobBeside(kept, "gone"))
+			restoreStandby()
+			sc.expect("the standby is found to have gone back", func() bool { return sc.jobShard(kept).Incoming != nil })
+			restoreHome()
+			sc.wait(10 * time.Second)
+			sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.home.name})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobs(t, func(sc *scene, kept *jobcheck.Order) {
+				kept.Spec.Count = 0
+				stopped := sc.jobBeside(kept, "stopped")
+				sc.acceptJob(kept)
+				sc.acceptJob(stopped)
+				restoreHome, restoreStandby := sc.home.prepareRestore(), sc.standby.prepareRestore()
+				sc.owners.command(sc.home, scheduler.MethodStop, adminapi.JobRequest{Name: stopped.Spec.Name})
+				sc.wait(2 * time.Second)
+				sc.onRowOf(stopped, kv.Op{Kind: kv.Delete})
+				recovery(sc, kept, restoreHome, restoreStandby)
+				sc.settle()
+				sc.acceptJob(sc.jobBeside(kept, "later"))
+				sc.scaleJob(stopped, 0)
+				jobs := sc.salvagedJobs()
+				sc.must(len(jobs) == 1 && jobs[stopped.Spec.Name].Outcome == fleet.OutcomeSwept, "the salvage lists %+v", jobs)
+			})
+		})
+	}
 }
 
 // holdReportsOf keeps a cell's reports from the directory, by any route.

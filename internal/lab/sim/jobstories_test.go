@@ -16,7 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// These are the fault schedules of P11 to P14 and P19 in docs/promises.md.
+// These are the fault schedules of P11 to P14 and P19 in docs/promises/README.md.
 
 const (
 	jobTellings = 3

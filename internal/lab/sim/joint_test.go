@@ -8,7 +8,7 @@ import (
 )
 
 // In these stories a range is in a joint configuration, and two of its three new voters have empty disks. One of the
-// two is the incoming voter. See journal/582.
+// two is the incoming voter. See journal/bugs/582.
 
 // wipeTwoNewVoters moves the watched range from {leader, voter, outgoing} to {leader, voter, incoming}, and wipes the
 // voter and the incoming voter while the joint configuration is proposed but not committed. The incoming voter is

@@ -126,6 +126,8 @@ func TestStoryAnAdoptionDuringATailLeavesTheRestForASalvage(t *testing.T) {
 			sc.must(found != slices.Contains(listed, key), "the home has %s: %v, and the keeper listed %q", key, found, listed)
 		}
 		sc.must(r.Uncertain && !sc.span().WholeSince(0) && len(listed) > 0 && len(listed) < orders, "the keeper listed %q of %s", listed, describeSpan(sc.span()))
+		repeat := sc.failOver(sc.home, anyLoss)
+		sc.must(!repeat.Whole && !repeat.Records[0].Whole, "the failover is still called whole: %+v", repeat)
 		panic(stopped{}) // With no cut, the old home lists kept writes too.
 	})
 }

@@ -128,7 +128,7 @@ var restarts = map[string]func(*scene, []*machine){
 }
 
 // A range whose nodes restart together cannot tell that it has not moved to the nodes that are silent. So it waits, and
-// serves again as soon as the metadata range is back. See journal/721.
+// serves again as soon as the metadata range is back. See journal/bugs/721.
 func TestStoryARangeThatRestartsWholeWaitsOnlyForTheMetadataRange(t *testing.T) {
 	tellOfFleet(t, largeCells(2), func(sc *scene) {
 		victims, replicas := sc.spareWatchedRange()

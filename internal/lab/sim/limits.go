@@ -2,7 +2,7 @@ package sim
 
 import "github.com/cellstone/cellstone/internal/replication/multiraft"
 
-// nodeLimits are the limits that hold for a whole node; see docs/limits.md. Zero is the default for each, which no
+// nodeLimits are the limits that hold for a whole node; see docs/reference/limits.md. Zero is the default for each, which no
 // simulated load comes near. Some seeds make them tiny, so that every promise is also checked with the node at them.
 type nodeLimits struct {
 	requestMemory  int

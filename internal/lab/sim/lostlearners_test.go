@@ -40,7 +40,7 @@ func TestStoryALearnerThatATrustGaveUpIsDiscardedAndItsNodeRunsOn(t *testing.T) 
 		st.must(learner.up() && learner.boots == boots, "%v was stopped", learner)
 
 		st.forgetHistory()
-		st.until(90*time.Second, m.isSettled) // The trust may hold a replica that had left the laggard; see journal/1000.
+		st.until(90*time.Second, m.isSettled) // The trust may hold a replica that had left the laggard; see journal/bugs/1000.
 		m.trustUntil("the cell settled", m.isSettled, voters...)
 		st.replace(st.watched(), leaving, learner)
 		st.write()

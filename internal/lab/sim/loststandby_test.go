@@ -11,7 +11,7 @@ import (
 )
 
 // In these stories a span loses its standby within its epoch, and its home gets no marks.
-// See journal/6204-a-home-restored-to-before-it-lost-its-standby.md.
+// See journal/bugs/6204-a-home-restored-to-before-it-lost-its-standby.md.
 
 // removeStandby returns as soon as the directory has decided.
 func (l *orderLog) removeStandby() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -26,6 +27,7 @@ type machine struct {
 	id     cell.NodeID
 	domain string
 	pool   string
+	host   *machine // The first node of the same computer, if this is another of its processes.
 
 	drive   *drive
 	process *process          // Nil while the node is down.
@@ -105,7 +107,21 @@ func (m *machine) String() string {
 }
 
 func (m *machine) row() cell.Node {
-	return cell.Node{ID: m.id, Name: m.String(), Addr: m.String(), Domain: m.domain, Pool: m.pool, Changed: 1}
+	n := cell.Node{ID: m.id, Name: m.String(), Addr: m.String(), Domain: m.domain, Pool: m.pool, Changed: 1}
+	if m.host != nil {
+		n.Machine = m.host.String()
+	}
+	return n
+}
+
+// sharesHostWith reports whether two nodes are processes of one computer. A node shares its own.
+func (m *machine) sharesHostWith(other *machine) bool {
+	return cmp.Or(m.host, m) == cmp.Or(other.host, other)
+}
+
+// siblings returns the other nodes of the machine's host.
+func (m *machine) siblings() []*machine {
+	return m.site.those(func(other *machine) bool { return other != m && m.sharesHostWith(other) })
 }
 
 func (m *machine) up() bool { return m.process != nil }

@@ -7,7 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 )
 
-// docs/cells.md says that a standby's lag is stored on the clocks of its own replicas and of the directory's leader, and
+// A standby's lag is stored on the clocks of its own replicas and of the directory's leader, and
 // "is unknown only if neither the stream nor the directory now runs on one of those machines, or both machines have been
 // rebooted". The directory is not touched here, so a failover must always be able to state its lag.
 func TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes(t *testing.T) {

@@ -244,7 +244,7 @@ func TestStoryAPromotedHomeThatGoesBackStaysClosedThoughItsOldHomeIsForgotten(t 
 	})
 }
 
-// See journal/5301-a-restart-while-the-standby-is-down.md.
+// See journal/bugs/5301-a-restart-while-the-standby-is-down.md.
 func TestStoryOneCommandOpensAHomeThatRestartedWhileItsStandbyIsDown(t *testing.T) {
 	for name, cells := range map[string]int{"in a fleet of two": 2, "in a fleet of three": 3} {
 		t.Run(name, func(t *testing.T) {

@@ -57,7 +57,8 @@ func (m *meddler) move(h *history) {
 		newcomer := m.anyMachine()
 		to[m.IntN(len(to))] = newcomer.id
 		crowd := m.those(func(other *machine) bool { return other.domain == newcomer.domain && slices.Contains(to, other.id) })
-		if !slices.Contains(voters, newcomer.id) && newcomer.pool == cell.PoolCheckout && len(crowd) <= len(to)/2 {
+		besideAVoter := slices.ContainsFunc(newcomer.siblings(), func(sibling *machine) bool { return slices.Contains(voters, sibling.id) })
+		if !slices.Contains(voters, newcomer.id) && !besideAVoter && newcomer.pool == cell.PoolCheckout && len(crowd) <= len(to)/2 {
 			voters = to
 		}
 	}

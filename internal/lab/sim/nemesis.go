@@ -118,8 +118,10 @@ func (n *nemesis) stop(m *machine) {
 
 func (n *nemesis) cutPower(m *machine) {
 	n.note(lostPower, nil)
-	m.cutPower()
-	n.revive(m)
+	for _, node := range append(m.siblings(), m) {
+		node.cutPower()
+		n.revive(node)
+	}
 }
 
 func (n *nemesis) darkenDomain(m *machine) {

@@ -96,7 +96,7 @@ func TestStoryAHomeServesThoughTheDirectoryAndItsNomineeGoTogether(t *testing.T)
 }
 
 // The loss is first found in another span of the nominee's stream, which breaks it.
-// See journal/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
+// See journal/bugs/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
 func TestStoryANomineeKeepsTheWritesThatOnlyItHasWhenItsHomeGoesBack(t *testing.T) {
 	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {

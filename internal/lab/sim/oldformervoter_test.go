@@ -7,8 +7,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
-// These tests keep to the assumption as docs/promises.md words it: at most f of a range's present replicas have a bad
-// disk. They pass only because a range whose majority has restarted waits for the cell controller. See journal/721.
+// These tests keep to the assumption as docs/promises/assumptions.md words it: at most f of a range's present replicas have a bad
+// disk. They pass only because a range whose majority has restarted waits for the cell controller. See journal/bugs/721.
 
 // The range moves off b and the laggard c. Then a and b go back to before that, and the three meet behind a cut.
 func TestStoryTwoOldDisksOfWhichOneHasLeftDoNotReviveARange(t *testing.T) {

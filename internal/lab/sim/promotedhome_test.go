@@ -55,6 +55,43 @@ func TestStoryAPromotedHomeThatGoesBackToBeforeItsFailoverStaysClosed(t *testing
 	}
 }
 
+// The list is made while the new home has the late order, and so leaves it out. The directory has heard nothing else by the
+// time that it is asked to free the old home.
+func TestStoryAnOldHomeIsNotFreedUntilTheNewOneHasShownThatItIsOpen(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"just restored": 0, "restored and silent": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, home, standby *site) {
+				l.victim = standby
+				l.placeAndWait("early")
+				goBack := standby.prepareRestore()
+				l.placeAndWait("late")
+				backfills := func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
+				l.routes.detained = backfills
+				l.failOverAtAnyLoss(home)
+				l.wait(markTime)
+				l.must(l.watched().Standby == nil && !l.salvageable()[lateOrder], "the scene is not set: %+v", l.watched())
+				listed := l.salvagedFrom(home)
+
+				if silence > 0 {
+					l.routes.detained = func(p *rangeCall) bool { return p.site != p.to && (p.site == standby || p.to == standby) }
+				}
+				goBack()
+				l.wait(silence)
+				_, err := ask[adminapi.Forgotten](l.directory, directory.MethodForget, listed)
+				l.routes.detained = backfills
+				l.wait(20 * time.Second)
+				l.must(l.salvageable()[lateOrder], "the last copy of %s was freed, with the answer %v", lateOrder, err)
+
+				l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: standby.name})
+				l.insist(directory.MethodForget, listed)
+				l.wait(5 * time.Second)
+				l.must(l.salvageable()[lateOrder], "an outdated list has freed the last copy of %s", lateOrder)
+				l.routes.detained = nil
+			})
+		})
+	}
+}
+
 func TestStoryAPromotedHomeReopensWhenItsNewerDisksArePutBack(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		var undo func()
@@ -73,7 +110,7 @@ func TestStoryAPromotedHomeReopensWhenItsNewerDisksArePutBack(t *testing.T) {
 }
 
 // The cell's own span has lost its standby too, and only the promoted one shows that the disks are old.
-// See journal/5203-status-advised-a-change-of-disks.md.
+// See journal/bugs/5203-status-advised-a-change-of-disks.md.
 func TestStoryACellThatWentBackToBeforeItsPromotionOpensNoSpanUnasked(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home

@@ -127,6 +127,9 @@ func (rs *ranges) electorate(r cell.Range, voters []cell.ReplicaID) {
 			rs.site.failf("%s holds a majority of %+v", domain, r)
 		}
 		for _, other := range voters {
+			if other != id && rs.site.machine(id.Node()).sharesHostWith(rs.site.machine(other.Node())) {
+				rs.site.failf("one host has two voters of %+v", r)
+			}
 			if len(voters) < 5 {
 				rs.partners[[2]cell.NodeID{id.Node(), other.Node()}] = true
 			}

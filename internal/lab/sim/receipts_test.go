@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,8 +25,9 @@ type receipts struct {
 	checkouts []func()       // Of baskets. Each works once.
 	visitors  int
 
-	lastGivenUp time.Duration       // When an operator last forgot a cell.
-	forgotten   map[fleet.Copy]bool // The old homes that were deleted then.
+	lastGivenUp time.Duration              // When an operator last forgot a cell.
+	forgotten   map[fleet.Copy]bool        // The old homes that were deleted then.
+	givenUpAt   map[*receipt]time.Duration // For a write that an earlier such command gave up.
 }
 
 // A receipt is for a key that is written once, unless it has shows.
@@ -62,7 +64,7 @@ type listing struct {
 func newReceipts(g *globe) *receipts {
 	return &receipts{
 		orderLog: newOrderLog(g, nil), held: map[*site]holdings{}, listed: map[listing]bool{}, wentBack: map[*site]bool{},
-		forgotten: map[fleet.Copy]bool{},
+		forgotten: map[fleet.Copy]bool{}, givenUpAt: map[*receipt]time.Duration{},
 	}
 }
 
@@ -248,6 +250,19 @@ func (rs *receipts) mustListLostOp(r *receipt, dropped, present bool) {
 func (rs *receipts) leftNoRow(r *receipt) bool {
 	tag, isBasket := strings.CutSuffix(string(r.op.Key), "basket")
 	ordered := isBasket && r.key != tag+"return" && rs.listed[listing{tag + "order", false}]
-	expired := r.op.TTL != 0 && r.acked+r.op.TTL <= rs.lastGivenUp
-	return (uint64(rs.spanFor(r).Emptied) > r.epoch || rs.forgotten[r.home]) && (ordered || expired)
+	expired := r.op.TTL != 0 && r.acked+r.op.TTL <= cmp.Or(rs.givenUpAt[r], rs.lastGivenUp)
+	return rs.isGivenUp(r) && (ordered || expired)
+}
+
+func (rs *receipts) isGivenUp(r *receipt) bool {
+	return uint64(rs.spanFor(r).Emptied) > r.epoch || rs.forgotten[r.home]
+}
+
+// noteGivenUp is called before a cell is forgotten, so that this excuses no key of a span that was given up earlier.
+func (rs *receipts) noteGivenUp() {
+	for _, r := range rs.all {
+		if rs.isGivenUp(r) && rs.givenUpAt[r] == 0 {
+			rs.givenUpAt[r] = rs.lastGivenUp
+		}
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A home is cut off and failed over, and never restarts. Its new home is then restored to when it was still the standby. The
-// two reach only the third cell, which knows of the failover. See journal/2863-a-relay-brought-a-lease-to-a-failed-home.md.
+// two reach only the third cell, which knows of the failover. See journal/bugs/2863-a-relay-brought-a-lease-to-a-failed-home.md.
 func TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredNewHome(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home

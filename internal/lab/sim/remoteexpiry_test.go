@@ -11,7 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// See journal/5303-an-expired-key-returned-at-a-restored-standby.md.
+// See journal/bugs/5303-an-expired-key-returned-at-a-restored-standby.md.
 func TestStoryARestoredStandbyDoesNotShowAKeyThatItHadShownExpired(t *testing.T) {
 	tellOnAllStreamSettings(t)
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
@@ -41,7 +41,7 @@ func TestStoryARestoredStandbyDoesNotShowAKeyThatItHadShownExpired(t *testing.T)
 	})
 }
 
-// See journal/5506-a-new-standby-showed-an-expired-key.md.
+// See journal/bugs/5506-a-new-standby-showed-an-expired-key.md.
 func TestStoryANewStandbyDoesNotShowAKeyThatTheOldOneHadShownExpired(t *testing.T) {
 	tellOnAllStreamSettings(t)
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -40,15 +41,35 @@ func (g *globe) notePromotion(old, s fleet.Span) {
 	g.promoted[c.Name] = p
 }
 
+// noteDoubtfulCuts remembers the failovers that have left an uncertain cut. No such failover is whole, and no other ceases to be.
+func (g *globe) noteDoubtfulCuts(m *fleet.Map) {
+	for _, s := range m.Spans {
+		for _, r := range s.RetiredCopies {
+			i := slices.IndexFunc(m.Failovers, func(f fleet.Failover) bool { return f.ID == r.Failover })
+			if i < 0 || !r.Uncertain {
+				continue
+			}
+			record := directory.DescribeFailovers(m.Failovers[i : i+1])[0]
+			if g.cutsInDoubt[record.ID] = true; record.Whole {
+				g.failf("the failover of %s is called whole, and has left %s", record.Cell, describeSpan(s))
+			}
+		}
+	}
+}
+
 // checkReport judges a reply, given the promotions that were known before its request was sent.
 func (o *operator) checkReport(f adminapi.Failover, before promotions) {
 	if f.Repeat {
 		o.note(failoverRepeated, nil)
 	}
+	o.noteDoubtfulCuts(o.directory.stored)
 	var recorded []adminapi.StreamStatus
 	for _, record := range f.Records {
 		recorded = append(recorded, record.Streams...)
 		first, seen := o.reported[record.ID]
+		if o.cutsInDoubt[record.ID] && (!record.Whole || o.directory.restores > 0) {
+			first.Whole = record.Whole
+		}
 		if seen && !reflect.DeepEqual(first, record) {
 			o.failf("a failover was reported as %+v, and then as %+v", first, record)
 		}

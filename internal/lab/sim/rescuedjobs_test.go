@@ -12,7 +12,7 @@ import (
 )
 
 // A home has lost an accepted job, and knows that from its standby, which the directory cannot hear.
-// See journal/5200-an-adoption-dropped-jobs-that-a-standby-had.md.
+// See journal/bugs/5200-an-adoption-dropped-jobs-that-a-standby-had.md.
 func TestStoryAJobWaitsForASilentStandbyThatHasIt(t *testing.T) {
 	failOverStandby := func(sc *scene) {
 		sc.standby.each((*machine).cutPower)
@@ -63,7 +63,7 @@ func TestStoryAJobWaitsForASilentStandbyThatHasIt(t *testing.T) {
 }
 
 // A cell is failed over in a fleet of two, and returns only after the other has been restored.
-// See journal/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
+// See journal/bugs/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
 func TestStoryAnAdoptionTakesJobsFromTheLaterOfTwoCopies(t *testing.T) {
 	for name, c := range map[string]struct{ homeIsLost, restoredIsLater bool }{
 		"the old standby is later": {},
@@ -124,7 +124,7 @@ func (sc *scene) mustHaveJobOf(o *jobcheck.Order, count int) {
 }
 
 // The directory has had no account of the standby's streams since before the disks that are put back.
-// See journal/5724-a-restored-standby-dropped-jobs-with-no-warning.md.
+// See journal/bugs/5724-a-restored-standby-dropped-jobs-with-no-warning.md.
 func TestStoryAFailoverSaysThatJobsMayBeLostIfTheRestoredStandbyWasOutOfSight(t *testing.T) {
 	tellOfStandbyOutOfSight(t, func(sc *scene) []*site { return []*site{sc.standby} })
 }

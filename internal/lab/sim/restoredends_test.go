@@ -113,7 +113,7 @@ func TestStoryAnOldHomeListsTheWriteThatItsRestoredSuccessorLacks(t *testing.T) 
 }
 
 // The new standby's copy is younger than its cell's disks, so it starts again empty, and knows of no loss.
-// See journal/5743-jobs-moved-to-an-empty-standby.md.
+// See journal/bugs/5743-jobs-moved-to-an-empty-standby.md.
 func TestStoryJobsDoNotMoveToAStandbyThatHasGoneBackToBeforeItsBackfill(t *testing.T) {
 	tellOnAllStreamSettings(t)
 	settings := plainFleet()
@@ -139,7 +139,7 @@ func TestStoryJobsDoNotMoveToAStandbyThatHasGoneBackToBeforeItsBackfill(t *testi
 }
 
 // The home has stored that it is behind, and its standby then goes back further, which it cannot know.
-// See journal/5746-jobs-moved-to-an-older-standby.md.
+// See journal/bugs/5746-jobs-moved-to-an-older-standby.md.
 func TestStoryJobsDoNotMoveToAStandbyThatHasGoneFurtherBack(t *testing.T) {
 	tellOnAllStreamSettings(t)
 	tellOfFleetJobs(t, func(sc *scene, kept *jobcheck.Order) {

@@ -37,7 +37,7 @@ func TestStoryASpanServesThoughTheDirectoryDiesWhileItMoves(t *testing.T) {
 // The directory stores a move, and is cut off before it tells anybody. The move's target is later restored from disks of
 // that moment, and hears of the move while the old home is out of reach. It serves only once that cell is failed over.
 // Whatever the two cells did without the directory, the old home's return must not undo what the target has acknowledged
-// since. See journal/1024-the-directory-dies-in-mid-move.md.
+// since. See journal/bugs/1024-the-directory-dies-in-mid-move.md.
 func TestStoryAMoveStandsOnceItsRestoredTargetHasServed(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, target *site) {
 		l.victim = home // So nothing that the target acknowledges is excused. It acknowledges nothing before its restore.

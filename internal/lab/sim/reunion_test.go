@@ -28,7 +28,7 @@ type allowance int
 const (
 	everyGeneration allowance = iota
 	wipedMajority
-	presentVoters // As docs/promises.md words it. The metadata range keeps to everyGeneration, since no rule can do better.
+	presentVoters // As docs/promises/assumptions.md words it. The metadata range keeps to everyGeneration, since no rule can do better.
 )
 
 const (

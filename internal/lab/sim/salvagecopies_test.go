@@ -159,7 +159,7 @@ func TestStoryASalvageListsADeleteThatAPromotedStandbyHasLost(t *testing.T) {
 }
 
 // The map takes the copy for an old home, because its first restore had made it that.
-// See journal/5742-a-replaced-standby-came-back-with-later-disks.md.
+// See journal/bugs/5742-a-replaced-standby-came-back-with-later-disks.md.
 func TestStoryASalvageListsWhatAReplacedStandbysLaterDisksHave(t *testing.T) {
 	tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, oldHome, home *site) {
 		l.victim = home
@@ -185,7 +185,7 @@ func TestStoryASalvageListsWhatAReplacedStandbysLaterDisksHave(t *testing.T) {
 }
 
 // The old home goes back to when it was the standby, so it has the write in no backlog.
-// See journal/5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md.
+// See journal/bugs/5744-an-old-home-that-was-restored-to-a-standby-listed-nothing.md.
 func TestStoryASalvageListsTheRowsOfAnOldHomeThatWasRestoredToBeingTheStandby(t *testing.T) {
 	tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, first, second *site) {
 		l.victim = first
@@ -280,7 +280,7 @@ func TestStoryASalvageListsADroppedDeleteOfAKeyThatHasBeenWrittenSince(t *testin
 	})
 }
 
-// See journal/5741-new-keys-stay-new-after-a-move.md.
+// See journal/bugs/5741-new-keys-stay-new-after-a-move.md.
 func TestStoryASalvageTellsNewKeysFromDroppedDeletesAfterAFailback(t *testing.T) {
 	tellOfDroppedDeletes(t, func(l *orderLog, home *site, drop func(...string)) {
 		canceled := []string{"canceled", "canceled-and-written-after", "canceled-and-written-before"}

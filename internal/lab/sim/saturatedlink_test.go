@@ -21,7 +21,7 @@ import (
 )
 
 // In these stories two cells are joined by a link of 2 Mbit/s with 6 s of queue, which calls share with the streams.
-// The simulation has no sockets, so they show what the streams do without package pacing. See journal/1040-a-saturated-link.md.
+// The simulation has no sockets, so they show what the streams do without package pacing. See journal/bugs/1040-a-saturated-link.md.
 
 const (
 	linkRate  = 250_000 // Bytes a second.

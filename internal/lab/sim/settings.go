@@ -10,6 +10,7 @@ import (
 type settings struct {
 	nodes, domains int
 	batch          int     // The last so many nodes are in that pool.
+	processes      int     // If above 1, so many nodes of a domain share a host, with its clock and its power.
 	drift          float64 // As in fleetSettings, for a cell that stands alone.
 
 	bufferSize            int           // Zero for a different one on each node.

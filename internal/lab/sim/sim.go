@@ -4,7 +4,7 @@
 // The hosts, logs, stores and controllers are the production code. Time, chance,
 // the network, the disks and the clients are simulated, so a seed always gives
 // the same run. A run founds a cell, troubles it under load, heals it, and
-// demands that it recover; checks watch throughout. See docs/simulation.md.
+// demands that it recover; checks watch throughout. See internal/lab/sim/README.md.
 package sim
 
 import (

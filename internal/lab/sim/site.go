@@ -44,6 +44,9 @@ func newSite(w *world, settings settings) *site {
 	s.network, s.clients, s.ranges, s.wiretap = newNetwork(s), newClients(s), newRanges(s), newWiretap(s)
 	for i := range settings.nodes {
 		m := &machine{site: s, id: cell.NodeID(i + 1), domain: fmt.Sprint("rack", i%settings.domains+1), pool: cell.PoolCheckout}
+		if earlier := i / settings.domains % max(settings.processes, 1); earlier > 0 {
+			m.host = s.machines[i-earlier*settings.domains]
+		}
 		if i >= settings.nodes-settings.batch {
 			m.pool = cell.PoolBatch
 		}

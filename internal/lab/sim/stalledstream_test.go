@@ -47,3 +47,25 @@ func TestStoryWaitingWritesGoOnWhileTheirStreamStandsStill(t *testing.T) {
 		})
 	}
 }
+
+// After a failover in a fleet of three, one stream carries all of a cell's spans, and falls behind at the peak.
+func TestStoryWaitingWritesNeedNoStreamAfterTheirKeepersCellIsFailedOver(t *testing.T) {
+	settings := plainFleet()
+	settings.keepBesideStandby = true
+	tellOfKeepers(t, settings, func(sc *scene) {
+		sc.third.each((*machine).cutPower)
+		sc.wait(time.Second)
+		sc.failOver(sc.third, anyLoss)
+		sc.expect("the span had a keeper beside its standby, and no other", func() bool {
+			s := sc.span().WithoutCandidate()
+			return s.Keeper != nil && s.Keeper.Cell == sc.standby.name && s.OldKeeper == nil
+		})
+		sc.wait(time.Second)
+		home := sc.span().Home
+		sc.routes.detained = func(p *rangeCall) bool {
+			return p.to.name == home.Cell && p.cmd.Table == home.Table && pullIn(&p.cmd) != nil
+		}
+		sc.mustCheckOutFor(5*time.Second, nothing)
+		sc.routes.detained = nil
+	})
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // In these stories a standby lacks writes from before the cut-off that a failover would state.
-// See journal/5202-a-failover-dropped-more-than-it-stated.md.
+// See journal/bugs/5202-a-failover-dropped-more-than-it-stated.md.
 
 func TestStoryAStandbyThatIsDownDuringAFailoverServesOnlyWithAllThatWasStated(t *testing.T) {
 	for name, c := range map[string]struct{ unverified, restored bool }{

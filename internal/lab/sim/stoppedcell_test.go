@@ -11,7 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// In these stories the fleet restarts beside cells that are lost. See journal/5302-a-power-cut-beside-a-lost-cell.md.
+// In these stories the fleet restarts beside cells that are lost. See journal/bugs/5302-a-power-cut-beside-a-lost-cell.md.
 
 func (l *orderLog) powerCycleBesides(lost ...*site) {
 	for _, s := range append(slices.Clone(l.cells), l.directory) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -268,9 +267,6 @@ func (g *globe) startFleetWithOneBehind(wrong *site, behind time.Duration) {
 }
 
 func TestStoryAHoldLastsThoughItsCellCannotYetSettleTheTime(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "clocks-6703", Symptom: `is expired, not held`}) {
-		return
-	}
 	const behind = 2 * time.Minute
 	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
 		sh.startFleetWithOneBehind(sh.cell, behind)
@@ -279,14 +275,47 @@ func TestStoryAHoldLastsThoughItsCellCannotYetSettleTheTime(t *testing.T) {
 		sh.gives("")(sh.inv.Hold(lateDriver{sh.driver(), behind}, held, mugs(5), time.Minute))
 		sh.cell.misleadOperator(0, 20*time.Second) // The clocks are put right, and an operator says so.
 		sh.mustBe(inventory.Held, held)
+		sh.wait(35 * time.Second)
+		sh.mustBe(inventory.Held, held)
+		sh.wait(20 * time.Second)
+		sh.mustBe(inventory.Expired, held)
+	})
+}
+
+func TestStoryAHoldThatIsTakenInDoubt(t *testing.T) {
+	const behind = 2 * time.Minute
+	tellOfHold := func(t *testing.T, story func(*shop, inventory.CartID)) {
+		tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+			sh.startFleetWithOneBehind(sh.cell, behind)
+			held := sh.newID()
+			held.Born = held.Born.Add(-behind)
+			sh.gives("")(sh.inv.Hold(lateDriver{sh.driver(), behind}, held, mugs(5), time.Minute))
+			story(sh, held)
+		})
+	}
+	t.Run("ends on time while the doubt lasts", func(t *testing.T) {
+		tellOfHold(t, func(sh *shop, held inventory.CartID) {
+			sh.wait(55 * time.Second)
+			sh.mustBe(inventory.Held, held)
+			sh.wait(10 * time.Second)
+			sh.mustBe(inventory.Expired, held)
+			sh.cell.misleadOperator(0, 20*time.Second) // The other cells are unconfirmed until then.
+		})
+	})
+	t.Run("lasts though its cell restarts with right clocks", func(t *testing.T) {
+		tellOfHold(t, func(sh *shop, held inventory.CartID) {
+			sh.cell.each((*machine).cutPower)
+			sh.cell.each(func(m *machine) { m.stepClock(0); m.start() })
+			sh.wait(45 * time.Second)
+			sh.mustBe(inventory.Held, held)
+			sh.wait(time.Minute)
+			sh.mustBe(inventory.Expired, held)
+		})
 	})
 }
 
 // Once the first cell is put right, all take its time and doubt it. A cell whose clocks then go back has nothing left to doubt it by.
 func TestStoryACellKeepsItsFleetsDoubtThoughItsClocksGoBack(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "clocks-6703", Symptom: `the key has expired early`}) {
-		return
-	}
 	const behind = 45 * time.Second
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home

@@ -245,7 +245,7 @@ func TestStoryARestoredHomeWritesNothingWithItsClocksBehindTheCutoff(t *testing.
 }
 
 // The restored home has all that its standby has, so it reopens. But its clocks are behind the time up to which the standby
-// was told that it had every write. See journal/2621-a-cut-off-from-a-lost-history.md.
+// was told that it had every write. See journal/bugs/2621-a-cut-off-from-a-lost-history.md.
 func TestStoryASalvageListsWhatAReopenedHomeWroteWithItsClocksBehindTheCutoff(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
@@ -271,7 +271,7 @@ func TestStoryASalvageListsWhatAReopenedHomeWroteWithItsClocksBehindTheCutoff(t 
 	})
 }
 
-// See journal/2622-a-restored-directory-confirmed-a-restored-home.md.
+// See journal/bugs/2622-a-restored-directory-confirmed-a-restored-home.md.
 func TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory(t *testing.T) {
 	for _, meanwhile := range []string{"the span is failed over", "the span moves"} {
 		t.Run(meanwhile, func(t *testing.T) {

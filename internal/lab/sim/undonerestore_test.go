@@ -15,7 +15,7 @@ import (
 )
 
 // These stories give a home disks whose answers never reached its standby, after the standby has copied other disks of
-// that home. See journal/1901-a-standby-missed-a-restore-that-was-undone.md.
+// that home. See journal/bugs/1901-a-standby-missed-a-restore-that-was-undone.md.
 
 // tellOfUndoneRestore tells a story twice. Once the standby can compare itself with the disks that the story's result puts
 // back, and once it is silent from then until it has been replaced. The salvage must list one order, and not another.

@@ -203,7 +203,7 @@ func TestStoryAnAdoptionThatIsForgottenLeavesOneHome(t *testing.T) {
 
 // In a fleet of two, or after a false --others-stopped, a restored directory can forget an adoption whose home has served.
 // That home must stop before its standby is promoted, and each key that it has written must be listed.
-// See journal/5205-two-homes-after-an-adoption.md.
+// See journal/bugs/5205-two-homes-after-an-adoption.md.
 func TestStoryTheWritesOfAForgottenAdoptionAreSetAside(t *testing.T) {
 	for name, cells := range map[string]int{"in a fleet of two": 2, "after a false word that the others have stopped": 3} {
 		t.Run(name, func(t *testing.T) {

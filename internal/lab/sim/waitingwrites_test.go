@@ -84,7 +84,7 @@ func TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory(t *testi
 	tellOfFleet(t, settings, func(sc *scene) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, WaitRemote: new(true)})
 		sc.settle()
-		sc.part(sc.home, sc.third) // The keeper.
+		sc.part(sc.home, sc.site(sc.span().Keeper.Cell))
 		sc.cutStandbyOffFromIdleHome()
 		writes, reads := answerTally{}, answerTally{}
 		for i := range 400 {
@@ -98,6 +98,6 @@ func TestStoryWritesThatWaitByTheirTablesPolicyKeepToTheirShareOfMemory(t *testi
 		sc.offer(read, reads)
 		sc.wait(500 * ms)
 		sc.must(reads[kv.OK] == 1, "a read was answered %v, beside writes that were answered %v", reads, writes)
-		sc.must(writes[kv.OK] == 0, "with no standby in reach, the writes were answered %v", writes)
+		sc.must(writes[kv.OK] == 0 && writes[kv.Overloaded] > 0, "with no other cell in reach, the writes were answered %v", writes)
 	})
 }

@@ -35,6 +35,9 @@ type Node struct {
 	Domain string `json:"domain"`
 	Pool   string `json:"pool"`
 
+	// Machine names the first node of the same machine, if that runs several and this is not the first. It never changes.
+	Machine string `json:"machine,omitempty"`
+
 	Draining bool `json:"draining,omitempty"`
 
 	// Boot is the run that listens at Addr, and Counted is how much of that
@@ -54,6 +57,30 @@ type Node struct {
 	TrustEpoch  TrustEpoch `json:"trust_epoch,omitempty"`
 
 	Changed uint64 `json:"changed,omitempty"` // The version that last changed this row.
+}
+
+// MachineName is the same for all the nodes that share a machine's clock, disk and fate.
+func (n *Node) MachineName() string { return cmp.Or(n.Machine, n.Name) }
+
+// SharesMachineWith reports whether two different nodes run on one machine.
+func (n *Node) SharesMachineWith(other *Node) bool {
+	return (n.Machine != "" || other.Machine != "") && n.MachineName() == other.MachineName()
+}
+
+// SharedMachines returns the MachineName of each node whose machine has others.
+func (m *Map) SharedMachines() map[NodeID]string {
+	shared, machines := map[string]bool{}, map[NodeID]string{}
+	for i := range m.Nodes {
+		if name := m.Nodes[i].Machine; name != "" {
+			shared[name] = true
+		}
+	}
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; shared[n.MachineName()] {
+			machines[n.ID] = n.MachineName()
+		}
+	}
+	return machines
 }
 
 // A Removal records that a node has left for good. Its ID is never used again.

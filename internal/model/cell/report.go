@@ -107,6 +107,9 @@ type Use struct {
 	FailedPerS   int                      `json:"failed_per_s,omitempty"`
 	Latency      stats.Histogram          `json:"latency,omitzero"`
 
+	// LoopCapacity is the load, in commands a second, that would fill the node's event loop. It is zero unless that is busy.
+	LoopCapacity int `json:"loop_capacity,omitempty"`
+
 	// CompactionBytes is the part of FreeBytes that is kept for the store's compactions.
 	CompactionBytes uint64 `json:"compaction_bytes,omitempty"`
 }
@@ -169,6 +172,7 @@ type ReplicaStatusReport struct {
 
 	// Only a leader fills in the rest.
 	Commands   uint64            `json:"commands,omitempty"`    // Run since it began to lead.
+	Streamed   uint64            `json:"streamed,omitempty"`    // Its work for streams since then, in commands' worth.
 	LoadMiddle keyspace.Position `json:"load_middle,omitempty"` // Halves its recent load; zero if no position does.
 	Behind     []NodeID          `json:"behind,omitempty"`      // Replicas that have not caught up.
 
@@ -206,7 +210,7 @@ type Order struct {
 	DiscardBefore TrustEpoch `json:"discard_before,omitempty"`
 }
 
-// A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/1417.
+// A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/bugs/1417.
 type Shed struct {
 	// Safe are the keys of which another node has a later copy, or that the cell no longer holds.
 	Safe []keyspace.Bounds `json:"safe,omitempty"`

@@ -17,7 +17,7 @@ const TermsPerTrust = 1 << 20
 // A node that was given up may return with generations that the range never had. Their numbers are higher than the
 // range's own, so they would pass for news, and could drop the replicas that hold every write since. But within one
 // history, terms and generations only rise together. So a later generation with a lower TrustEpoch is from a history
-// that was given up. See journal/910.
+// that was given up. See journal/bugs/910.
 type TrustEpoch uint64
 
 // maxClockEpoch keeps terms below 2^53, which any reader of JSON can hold, whatever a clock says.
@@ -29,7 +29,7 @@ func TrustEpochOf(term uint64) TrustEpoch { return TrustEpoch(term / TermsPerTru
 // TermAfterTrust returns the term that a replica moves to when an operator trusts it.
 //
 // The new epoch is the Unix time in seconds, unless the replica's own epoch is that high already. Counting the trusts
-// would not do, because the trusted disk may be a copy from before an earlier trust. See journal/937.
+// would not do, because the trusted disk may be a copy from before an earlier trust. See journal/bugs/937.
 func TermAfterTrust(term uint64, now time.Time) uint64 {
 	byClock := TrustEpoch(min(max(now.Unix(), 0), maxClockEpoch))
 	epoch := max(TrustEpochOf(term)+1, byClock)

@@ -8,7 +8,7 @@
 // and the log to its left then covers less. A log never covers more again. So the history of a position is in some logs
 // to its left, in the order of their positions, and a consumer that reads them in that order gets each key's changes in order.
 //
-// See journal/4040-a-change-feed-in-hidden-rows.md and docs/formats/feed.md.
+// See journal/4040-a-change-feed-in-hidden-rows.md and internal/model/changefeed/FORMAT.md.
 package changefeed
 
 import (
@@ -25,13 +25,24 @@ const (
 	MaxRetention = 366 * 24 * time.Hour
 )
 
+// Grain is the finest step of the moments at which a feed is cut. The changes of one transaction can have several versions, and
+// those are all within one grain.
+const Grain = time.Millisecond
+
+// EndOfGrain returns the first such moment that a version is not after.
+func EndOfGrain(v kv.Version) kv.Timestamp {
+	const ticks = kv.Timestamp(Grain / time.Microsecond)
+	return (v + ticks - 1) / ticks * ticks
+}
+
 // Settings are a table's policy for its feed. They are zero for a table that has never had one.
 type Settings struct {
 	// Generation is when the feed was last turned on. A cursor works only within one generation.
 	Generation kv.Timestamp `json:"generation"`
 
 	Retention time.Duration `json:"retention_ns"`         // Zero once the feed has been turned off.
-	CartsOnly bool          `json:"carts_only,omitempty"` // It is an inventory's, and leaves out the counters.
+	CartsOnly bool          `json:"carts_only,omitempty"` // It is an inventory's shards'. Consumers get only the carts.
+	FromBirth bool          `json:"from_birth,omitempty"` // The table has had this generation since it was created.
 	Revision  uint64        `json:"revision"`             // It rises with each change of the settings.
 }
 
@@ -44,22 +55,30 @@ func (s Settings) WithRetention(retention time.Duration, now kv.Timestamp) Setti
 		return s
 	}
 	if !s.On() {
-		s.Generation = max(now, s.Generation+1)
+		s.Generation, s.FromBirth = max(now, s.Generation+1), false
 	}
 	// The time outranks any revision that a restored map has forgotten.
 	s.Retention, s.Revision = retention, max(uint64(now), s.Revision+1)
 	return s
 }
 
+const (
+	flagCartsOnly = 1 << iota
+	flagFromBirth
+)
+
 // AppendSettings appends the encoding of s.
 func AppendSettings(b []byte, s Settings) []byte {
 	b = codec.AppendInt(codec.AppendInt(b, s.Generation), s.Retention)
-	return codec.AppendUint(codec.AppendBool(b, s.CartsOnly), s.Revision-uint64(s.Generation))
+	flags := codec.Flag(s.CartsOnly, flagCartsOnly) | codec.Flag(s.FromBirth, flagFromBirth)
+	return codec.AppendUint(codec.AppendUint(b, flags), s.Revision-uint64(s.Generation))
 }
 
 // ReadSettings decodes Settings.
 func ReadSettings(r *codec.Reader) Settings {
-	s := Settings{Generation: kv.Timestamp(r.Int()), Retention: time.Duration(r.Int()), CartsOnly: r.Bool()}
+	s := Settings{Generation: kv.Timestamp(r.Int()), Retention: time.Duration(r.Int())}
+	flags := r.UintUpTo(flagCartsOnly | flagFromBirth)
+	s.CartsOnly, s.FromBirth = flags&flagCartsOnly != 0, flags&flagFromBirth != 0
 	s.Revision = uint64(s.Generation) + r.Uint()
 	return s
 }

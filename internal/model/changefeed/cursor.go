@@ -37,7 +37,7 @@ func (c Cursor) Within(segment kv.Segment) (within Cursor, ok bool) {
 		switch {
 		case p.segment.First > p.segment.Last:
 			continue
-		case !p.Begun():
+		case p.isFirstRequest():
 			p.log = p.segment.First
 		default:
 			p.scan = p.scan.within(p.segment)
@@ -50,7 +50,7 @@ func (c Cursor) Within(segment kv.Segment) (within Cursor, ok bool) {
 // Halves divides a part that has yet to begin. Each answer reveals only one log, so a consumer that halves what is left
 // finds them all in a few round trips. See Joined.
 func (p Part) Halves() Cursor {
-	if p.segment.First == p.segment.Last {
+	if p.segment.First == p.segment.Last || !p.isFirstRequest() {
 		return Cursor{p}
 	}
 	middle := keyspace.Bounds{First: p.segment.First, Last: p.segment.Last}.Middle()
@@ -63,7 +63,8 @@ func (p Part) Halves() Cursor {
 func (c Cursor) Joined() (joined Cursor) {
 	for _, p := range c.sorted() {
 		last := len(joined) - 1
-		if last < 0 || joined[last].log != p.log || joined[last].after.Epoch != p.after.Epoch || joined[last].generation != p.generation {
+		if last < 0 || joined[last].log != p.log || joined[last].step != p.step ||
+			joined[last].after.Epoch != p.after.Epoch || joined[last].generation != p.generation {
 			joined = append(joined, p)
 			continue
 		}

@@ -86,6 +86,7 @@ type span struct {
 	readsAhead    bool
 	excerptsTaken int
 	clocksAgree   bool // A new home is not behind the old one.
+	fromBirth     bool
 
 	// borders are where the span has been split. Each piece moves and fails over by itself.
 	borders []keyspace.Position
@@ -140,7 +141,7 @@ func (s *span) inBatch(p keyspace.Position, f func(*modelRange)) {
 			}
 		}
 		slices.Sort(heads)
-		settings := changefeed.Settings{Generation: 1, Retention: time.Hour}
+		settings := changefeed.Settings{Generation: 1, Retention: time.Hour, FromBirth: r.span.fromBirth}
 		r.logs = must(changefeed.Open(r, r.bounds, heads, settings, s.spanOf(p), changefeed.Stamp{Epoch: s.at(p).epoch, Clock: r.clock}))
 		r.logs.Save(r.clock, r.clock)
 	}

@@ -22,6 +22,7 @@ var errorOfVerdict = [...]error{
 	otherGeneration: fmt.Errorf("%w, which is another table's, or is from before the feed was last turned on", ErrTooOld),
 	trimmed:         fmt.Errorf("%w, because it no longer keeps some of the changes that came next", ErrTooOld),
 	historyLost:     fmt.Errorf("%w, because a part of the table may have lost some of its history", ErrTooOld),
+	notYetOn:        fmt.Errorf("%w, because it was turned on after that time", ErrTooOld),
 }
 
 // A Part is a consumer's progress with one segment of a table. The parts of a cursor advance independently: send a part's
@@ -96,8 +97,8 @@ func (d Dropped) Covers(p keyspace.Position, change Stamp) bool {
 // Segment returns the part's positions.
 func (p Part) Segment() kv.Segment { return p.segment }
 
-// Begun reports whether the part has found its place in the feed. Until then, it stands for whenever it is first sent.
-func (p Part) Begun() bool { return p.step != beginning }
+// Begun reports whether the part has found its place in the feed. Until then, one from Start stands for whenever it is first sent.
+func (p Part) Begun() bool { return p.step != beginning && p.step != seeking }
 
 // Request returns the read that brings the next page, of about pageSize bytes.
 func (p Part) Request(pageSize int) kv.Op {
@@ -108,6 +109,19 @@ func (p Part) Request(pageSize int) kv.Op {
 	}
 	return kv.Op{Kind: kv.Scan, Feed: true, Value: kv.Segment{First: p.log, Last: p.log}.Encode(), After: appendPlace(nil, &p.place), Limit: units}
 }
+
+// RequestAll is Request for a backup. Its pages have the changes that consumers are not shown, or not yet. It never scans.
+func (p Part) RequestAll() kv.Op {
+	op := Part{place: p.place}.Request(MaxPageSize)
+	op.After = codec.AppendUint(op.After, 0) // No excerpt is empty.
+	return op
+}
+
+// Position returns where the part's next request goes, unless it is scanning.
+func (p Part) Position() keyspace.Position { return p.log }
+
+// After returns the stamp up to which the part has had its segment's changes.
+func (p Part) After() Stamp { return p.after }
 
 // Advance takes the successful result of the part's Request. The changes alias the result.
 func (p Part) Advance(result *kv.Result) (Page, error) {

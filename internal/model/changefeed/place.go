@@ -39,7 +39,13 @@ const (
 	reading               // Go on in the log.
 	entering              // The log to the left covers the segment no longer, so go to the start of this one.
 	searching             // Find the last stamp up to after, in the log that covers the position or in one to its left.
+	seeking               // The same, for a consumer that has only a time, in after. See StartAt.
 )
+
+// isFirstRequest reports whether no range has answered for the place yet.
+func (p *place) isFirstRequest() bool {
+	return p.step == beginning || p.step == seeking && p.generation == 0
+}
 
 func appendPlace(b []byte, p *place) []byte {
 	b = codec.AppendWord(codec.AppendWord(b, p.segment.First), p.segment.Last)
@@ -53,7 +59,7 @@ const minPlaceSize = kv.SegmentSize + 10
 
 func readPlace(r *codec.Reader) place {
 	p := place{segment: kv.Segment{First: keyspace.Position(r.Word()), Last: keyspace.Position(r.Word())}}
-	p.step, p.generation = step(r.UintUpTo(uint64(searching))), kv.Timestamp(r.Int())
+	p.step, p.generation = step(r.UintUpTo(uint64(seeking))), kv.Timestamp(r.Int())
 	p.log = p.segment.First - keyspace.Position(r.UintUpTo(uint64(p.segment.First)))
 	p.next, p.after, p.epoch = r.Uint(), readStamp(r), r.Uint()
 	p.afterIn = p.log ^ keyspace.Position(r.Uint())
@@ -74,6 +80,7 @@ const (
 	otherGeneration
 	trimmed
 	historyLost
+	notYetOn
 )
 
 // An answer is what a range makes of a place.
@@ -119,7 +126,7 @@ func answerIn(result *kv.Result) (answer, error) {
 
 func parseAnswer(b []byte) (answer, error) {
 	r := codec.NewReader(b)
-	a := answer{verdict: verdict(r.UintUpTo(uint64(historyLost))), lossEpoch: r.Uint(), caughtUp: r.Bool()}
+	a := answer{verdict: verdict(r.UintUpTo(uint64(notYetOn))), lossEpoch: r.Uint(), caughtUp: r.Bool()}
 	for _, s := range [...]**Stamp{&a.dropped, &a.assumed} {
 		if r.Bool() {
 			*s = new(readStamp(r))

@@ -1,9 +1,11 @@
 package changefeed
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
@@ -30,11 +32,13 @@ type reader struct {
 	place
 	answer      answer
 	current     *log // The one that covers place.log.
+	settings    *Settings
 	rangeEpoch  uint64
 	sharedTable string
 	room        int
 	records     uint64 // The most that the page may have.
 	withheld    Withheld
+	cartsOnly   bool
 }
 
 // Withheld reports whether a change may not be shown yet. The feed then seems to end before its record. Nil withholds nothing.
@@ -45,19 +49,23 @@ func (ls *Logs) Read(cmd *kv.Command, withheld Withheld) (kv.Result, error) {
 	encoded := codec.NewReader(cmd.Ops[0].After)
 	r := reader{
 		place: readPlace(encoded), answer: answer{lossEpoch: ls.span.LossEpoch},
-		rangeEpoch: ls.epoch, sharedTable: cmd.SharedTable, room: pageSizeOf(&cmd.Ops[0]), withheld: withheld,
+		settings: &ls.settings, rangeEpoch: ls.epoch, sharedTable: cmd.SharedTable, room: pageSizeOf(&cmd.Ops[0]), withheld: withheld,
 	}
-	isExcerpt := encoded.More()
-	r.records = recordsAskedFor(encoded)
-	if encoded.Finish() != nil || r.log != cmd.Position() || r.step == beginning && r.log != r.segment.First {
+	hasCount := encoded.More()
+	var all bool
+	if r.records, all = recordsAskedFor(encoded); all {
+		r.withheld = nil
+	}
+	r.cartsOnly = ls.settings.CartsOnly && !all
+	if encoded.Finish() != nil || r.log != cmd.Position() || r.isFirstRequest() && r.log != r.segment.First {
 		return kv.Failure(kv.BadRequest, "the place in the change feed is malformed"), nil
 	}
-	if r.step != beginning && r.generation != ls.settings.Generation {
+	if !r.isFirstRequest() && r.generation != ls.settings.Generation {
 		return resultOf(&answer{verdict: otherGeneration}), nil
 	}
 	r.current = ls.covering(r.log)
 	run := r.run
-	if isExcerpt {
+	if hasCount && !all {
 		run = r.readExcerpt
 	}
 	err := run()
@@ -78,6 +86,10 @@ func (r *reader) run() (err error) {
 		err = r.enter()
 	case searching:
 		err = r.search()
+	case seeking: // As in beginning, the answer has no changes yet.
+		err = r.seek()
+		r.answer.places = append(r.answer.places, r.place)
+		return err
 	}
 	switch {
 	case err != nil || r.answer.verdict != goesOn:
@@ -85,7 +97,7 @@ func (r *reader) run() (err error) {
 	case r.step == reading:
 		return r.readPage()
 	}
-	r.answer.places = []place{r.place}
+	r.answer.places = append(r.answer.places, r.place)
 	return nil
 }
 
@@ -186,14 +198,15 @@ func (r *reader) search() error {
 	case l.bornLast < r.segment.First:
 		r.searchLeftOf(l.position)
 	case found:
-		return r.goBack(beyond - 1)
+		err = r.goBack(beyond - 1)
+		r.answer.dropped = new(r.after)
 	default:
 		r.answer.verdict = trimmed
 	}
 	return err
 }
 
-// goBack reports a loss, and moves to a record, or to the first before it that no longer covers the segment. Later stamps say
+// goBack moves to a record, or to the first before it that no longer covers the segment. Later stamps say
 // nothing of what the segment has kept, since the log may have been in another span by then.
 func (r *reader) goBack(latest uint64) error {
 	l := r.current
@@ -215,7 +228,6 @@ func (r *reader) goBack(latest uint64) error {
 	}
 	r.moveTo(next, kept)
 	r.coveredIn, r.successor = min(r.coveredIn, kept.Epoch), 0
-	r.answer.dropped = &kept
 	return err
 }
 
@@ -292,12 +304,15 @@ func (r *reader) narrowTo(last keyspace.Position) bool {
 // wanted returns the changes of a record that are the consumer's.
 func (r *reader) wanted(record *record) ([]byte, error) {
 	whole := r.segment == kv.Segment{First: r.log, Last: record.last}
-	if whole && r.sharedTable == "" {
+	if whole && r.sharedTable == "" && !r.cartsOnly {
 		return record.block, nil
 	}
 	var kept block
 	err := visitBlock(record.block, func(c *Change) {
 		if p := keyspace.PositionOf(c.Key); p < r.segment.First || p > r.segment.Last {
+			return
+		}
+		if r.cartsOnly && (c.Kind != Written || !inventory.DescribesCart(c.Key)) {
 			return
 		}
 		if r.sharedTable != "" {
@@ -315,7 +330,8 @@ func (r *reader) wanted(record *record) ([]byte, error) {
 // returns the size of the record, or false to stop.
 func Rehearse(op *kv.Op, visit func(key []byte) (size int, found bool)) {
 	encoded := codec.NewReader(op.After)
-	p, records := readPlace(encoded), recordsAskedFor(encoded)
+	p := readPlace(encoded)
+	records, _ := recordsAskedFor(encoded)
 	for i, room, found := uint64(0), pageSizeOf(op), p.step == reading; found && i < records && room > 0; i++ {
 		var size int
 		size, found = visit(recordKey(p.log, p.next+i))
@@ -323,12 +339,13 @@ func Rehearse(op *kv.Op, visit func(key []byte) (size int, found bool)) {
 	}
 }
 
-// recordsAskedFor reads what follows the place in a request.
-func recordsAskedFor(rest *codec.Reader) uint64 {
-	if rest.More() {
-		return rest.UintUpTo(maxPageRecords)
+// recordsAskedFor reads what follows the place in a request. All says that it is from Part.RequestAll.
+func recordsAskedFor(rest *codec.Reader) (records uint64, all bool) {
+	if !rest.More() {
+		return maxPageRecords, false
 	}
-	return maxPageRecords
+	records = rest.UintUpTo(maxPageRecords)
+	return cmp.Or(records, maxPageRecords), records == 0
 }
 
 func pageSizeOf(op *kv.Op) int { return min(op.Limit*pageUnit, MaxPageSize) }

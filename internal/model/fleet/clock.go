@@ -18,7 +18,7 @@ type Reading struct {
 
 	// Zero is the cell time, in milliseconds since 1970, at which the clock seemed to have read zero. It grows by all
 	// the time that the clock misses, so two processes can tell that their machine was frozen between their readings.
-	// It is 0 if the reader had no cell time. See journal/903-a-freeze-is-forgotten-at-a-restart.md.
+	// It is 0 if the reader had no cell time. See journal/bugs/903-a-freeze-is-forgotten-at-a-restart.md.
 	Zero int64 `json:"zero_ms,omitempty"`
 }
 

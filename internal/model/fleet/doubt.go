@@ -8,7 +8,7 @@ import (
 
 // Doubts reports whether the span's home may lack writes from before a retired copy's Cut. If the record does not say,
 // it may unless every later epoch that could have lost writes is known to have begun with a failover that left no gap.
-// See journal/5530-an-older-record-has-no-doubt.md.
+// See journal/bugs/5530-an-older-record-has-no-doubt.md.
 func (s Span) Doubts(r RetiredCopy) bool {
 	if r.Doubted || r.DoubtKnown || r.Failover == 0 || !r.CutKnown {
 		return r.Doubted

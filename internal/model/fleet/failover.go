@@ -12,7 +12,7 @@ import (
 type FailoverID uint64
 
 // A Failover records what one promotion may have cost. The directory stores it in the same write
-// as the new epochs, and never changes it. It is part of the map, so whoever knows of those epochs
+// as the new epochs, and never changes its figures. It is part of the map, so whoever knows of those epochs
 // knows of their cost too, and a directory that has lost its disks learns it again from the cells.
 // See journal/521.
 type Failover struct {
@@ -29,7 +29,9 @@ type Failover struct {
 	Streams []PromotedStream `json:"streams"`
 
 	// Whole says that each new home was to open only with every acknowledged write that had waited. See Span.WholeSince.
-	Whole bool `json:"whole,omitempty"`
+	// Withdrawn is when the directory found that one may have to open without, or zero. It is on the same clock as Time.
+	Whole     bool         `json:"whole,omitempty"`
+	Withdrawn kv.Timestamp `json:"withdrawn,omitempty"`
 
 	OrderedBy string `json:"ordered_by,omitempty"` // Who gave the standing order that asked for it, if one did.
 }
@@ -105,7 +107,7 @@ func mergeFailovers(a, b []Failover) []Failover {
 		latest[f.Cell] = max(latest[f.Cell], f.Outage)
 	}
 	all = slices.DeleteFunc(all, func(f Failover) bool { return f.Outage < latest[f.Cell] })
-	return newest(all, orderFailovers, func(Failover, Failover) int { return 0 })
+	return newest(all, orderFailovers, func(a, b Failover) int { return cmp.Compare(a.Withdrawn, b.Withdrawn) })
 }
 
 func orderFailovers(a, b Failover) int {

@@ -12,7 +12,7 @@ import (
 // the home has all its writes. The home may be on disks whose answers never arrived, while the standby has copied other
 // disks of that home up to an earlier time. So the home describes which leaders made the entries that it sent, and the
 // standby's last entry must be among them. This is Raft's check of a term and an index, with a leader's first write as
-// the term. See journal/1901-a-standby-missed-a-restore-that-was-undone.md.
+// the term. See journal/bugs/1901-a-standby-missed-a-restore-that-was-undone.md.
 
 // MaxRuns bounds the runs of a Tail.
 const MaxRuns = 8
@@ -23,7 +23,7 @@ type Tail struct {
 	Sent   kv.Timestamp // No answer has reached beyond this.
 
 	// LostEpoch says that the range has lost writes that the follower had before it was sent anything in this epoch. The
-	// follower need not have a single entry of the epoch, so its own position cannot show that. See journal/2362.
+	// follower need not have a single entry of the epoch, so its own position cannot show that. See journal/bugs/2362.
 	LostEpoch bool `json:",omitempty"`
 
 	// The first run is that of the leaders whose first writes are no later than Copied, and has no FirstWrite. The

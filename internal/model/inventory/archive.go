@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -10,10 +11,10 @@ import (
 
 // A finished cart moves to the archive in three writes:
 //
-//  1. Seal it, and wait for the shard's standby. It can then never change, even by a failover, so every copy is the same.
-//  2. Copy it, and wait for the archive's standby.
-//  3. Delete it, and in the same transaction raise the shard's horizon to the date of its id, or of a later cart of the same round. A shard takes no new cart with an
-//     id that old, so no retry can take stock again.
+//  1. Seal it, and wait for the shard's standby. No failover can then drop that version of it.
+//  2. Copy it, unless the archive has a later version, and wait for the archive's standby.
+//  3. Delete it, unless it has changed. The same transaction raises the shard's horizon to the date of its id, or of a later cart of the
+//     same round. A shard takes no new cart with an id that old, so no retry can take stock again.
 //
 // The horizon rises only to the dates of real carts, so a wrong clock here cannot make the shard refuse ids for long.
 
@@ -31,7 +32,7 @@ const (
 	minBatchInterval, maxBatchInterval = 3 * time.Millisecond, 10 * time.Millisecond
 
 	// clockAllowance passes between a copy and its delete. A backup cuts each cell by its own clock, and could otherwise have
-	// the delete without the copy. It is twice the difference of clocks that docs/backup.md allows.
+	// the delete without the copy. It is twice the difference of clocks that docs/operations/backup.md allows.
 	clockAllowance = 200 * time.Millisecond
 )
 
@@ -50,12 +51,13 @@ func batches[Row any](rows []Row, size func(Row) int) (all [][]Row) {
 
 // A finishedCart is one that is due for the archive.
 type finishedCart struct {
-	id     CartID
-	row    kv.Item
-	sealed []byte // Its value once it is sealed.
+	id      CartID
+	row     kv.Item
+	sealed  []byte // Its value once it is sealed.
+	version kv.Version
 }
 
-// ArchiveCarts moves the carts that finished more than Layout.Keep ago out of a shard, until none is left or the deadline
+// ArchiveCarts moves the finished carts whose ids are older than Layout.Keep out of a shard, until none is left or the deadline
 // passes. After an error, call it again later. Any number of callers may run it at once.
 func (inv *Inventory) ArchiveCarts(d Driver, shard Shard) error {
 	c := inv.begin(d)
@@ -98,9 +100,9 @@ func finishedBy(cutoff kv.Timestamp, shard Shard, rows []kv.Item) (finished []fi
 		if err != nil {
 			return nil, false, err
 		}
-		if record.Sealed || record.State != Held && row.Version <= cutoff {
+		if record.State != Held {
 			record.Sealed = true
-			finished = append(finished, finishedCart{id, row, record.encode()})
+			finished = append(finished, finishedCart{id, row, record.encode(), record.Version})
 		}
 	}
 	return finished, false, nil
@@ -150,36 +152,63 @@ func (c call) seal(shard Shard, carts []finishedCart) (horizon int64, _ error) {
 	return numberIn(sealed.Items[1])
 }
 
-// copyToArchive sends one command for each of the archive's tags.
+// copyToArchive sends one command for each of the archive's tags, unless the archive has some of the carts already.
 func (c call) copyToArchive(carts []finishedCart) error {
-	var commands [][]kv.Op
+	var groups [][]finishedCart
 	var lastTag []byte
 	for _, cart := range carts {
-		key := archiveKey(cart.id)
-		if tag := keyspace.Tag(key); !bytes.Equal(tag, lastTag) {
-			commands, lastTag = append(commands, nil), tag
+		if tag := keyspace.Tag(archiveKey(cart.id)); !bytes.Equal(tag, lastTag) {
+			groups, lastTag = append(groups, nil), tag
 		}
-		commands[len(commands)-1] = append(commands[len(commands)-1], put(key, cart.sealed))
+		groups[len(groups)-1] = append(groups[len(groups)-1], cart)
 	}
-	return c.each(len(commands), func(c call, i int) error {
-		_, err := c.exec(Archive, c.protected(commands[i]...))
-		return err
+	return c.each(len(groups), func(c call, i int) error {
+		var ops []kv.Op
+		for _, cart := range groups[i] {
+			ops = append(ops, cart.copyOver(kv.Item{}))
+		}
+		if result, err := c.exec(Archive, c.protected(ops...)); err != nil || result.Code == kv.OK {
+			return err
+		}
+		return c.each(len(groups[i]), func(c call, j int) error { return c.copyAgain(groups[i][j]) })
 	})
 }
 
-// removeCarts deletes some carts, and in the same transaction raises the horizon, which it is given a guess of, to at least a date.
+func (cart finishedCart) copyOver(archived kv.Item) kv.Op {
+	return kv.Op{Kind: kv.Put, Key: archiveKey(cart.id), If: unchanged(archived), Value: cart.sealed}
+}
+
+// copyAgain writes a cart even if the archive has the same version, since its standby may not.
+func (c call) copyAgain(cart finishedCart) error {
+	result, err := c.exec(Archive, kv.Command{Ops: []kv.Op{get(archiveKey(cart.id))}})
+	if err != nil {
+		return err
+	}
+	archived, err := decodeCart(result.Items[0])
+	if err != nil || archived.Version > cart.version {
+		return err
+	}
+	return mustHold(c.exec(Archive, c.protected(cart.copyOver(archived.row))))
+}
+
+// removeCarts deletes those of some carts that are still as they were sealed. In the same transaction it raises the horizon,
+// which it is given a guess of, to at least a date.
 func (c call) removeCarts(shard Shard, carts []finishedCart, horizon, date int64) error {
-	for {
+	const firstCart = 2
+	for carts = slices.Clone(carts); len(carts) > 0; {
 		ops := shard.whileOpen(raise(shard.key(rowHorizon), horizon, max(horizon, date)))
 		for _, cart := range carts {
-			ops = append(ops, kv.Op{Kind: kv.Delete, Key: cart.row.Key})
+			ops = append(ops, kv.Op{Kind: kv.Delete, Key: cart.row.Key, If: kv.Condition{Test: kv.IfValue, Value: cart.sealed}})
 		}
 		result, err := c.execInShard(shard, kv.Command{Ops: ops})
 		if err != nil || result.Code == kv.OK {
 			return err
 		}
-		if horizon, err = numberIn(result.Items[0]); err != nil {
+		if changed := result.FailedOp - firstCart; changed >= 0 {
+			carts = slices.Delete(carts, changed, changed+1)
+		} else if horizon, err = numberIn(result.Items[0]); err != nil {
 			return err
 		}
 	}
+	return nil
 }

@@ -159,12 +159,11 @@ type books struct {
 // shardRows are the rows of one shard.
 type shardRows struct {
 	Shard
-	closed   bool
-	shares   map[string]*share
-	carts    map[CartID]Record // Without their orders.
-	canceled map[CartID]bool
-	due      map[string]bool // By key.
-	horizon  int64
+	closed  bool
+	shares  map[string]*share
+	carts   map[CartID]Record // Without their orders.
+	due     map[string]bool   // By key.
+	horizon int64
 
 	repairing []string // The items whose homes an unfinished repair may have written.
 
@@ -173,8 +172,8 @@ type shardRows struct {
 	sealed         map[CartID][]byte
 }
 
-// readBooks reads each shard's counters, then its carts, then the archive, and then the homes. A cart moves only from a shard
-// to the archive, so none is missed. A shard counts as closed unless its guard holds before and after it is read.
+// readBooks reads each shard's counters, then its carts, then the archive, and then the homes. A cart leaves its shard only once the
+// archive has it, so none is missed. A shard counts as closed unless its guard holds before and after it is read.
 func (c call) readBooks(list Lister, guard func(Shard) kv.Op) (*books, error) {
 	shards := c.layout.Shards()
 	b := &books{shards: make([]shardRows, len(shards)), accounts: map[string]*account{}}
@@ -213,7 +212,7 @@ func (c call) readBooks(list Lister, guard func(Shard) kv.Op) (*books, error) {
 func (c call) readShard(shard Shard, guard kv.Op) (shardRows, error) {
 	s := shardRows{
 		Shard: shard, shares: map[string]*share{}, carts: map[CartID]Record{},
-		canceled: map[CartID]bool{}, due: map[string]bool{}, sealed: map[CartID][]byte{},
+		due: map[string]bool{}, sealed: map[CartID][]byte{},
 	}
 	var gates [2]kv.Result
 	readGate := func(i int) error {
@@ -223,7 +222,7 @@ func (c call) readShard(shard Shard, guard kv.Op) (shardRows, error) {
 		})
 	}
 	err := readGate(0)
-	for _, kind := range []string{rowItem, rowCart, rowCanceled, rowDue, rowHorizon, rowRepairing} {
+	for _, kind := range []string{rowItem, rowCart, rowDue, rowHorizon, rowRepairing} {
 		for after, more := []byte(nil), true; more && err == nil; {
 			err = c.patiently(func() error {
 				page, next, err := c.scan(Carts, shard.key(kind), after, kv.MaxScanLimit)
@@ -261,8 +260,7 @@ func (s *shardRows) note(kind string, row kv.Item) (err error) {
 		return err
 	}
 	id, err := s.cartAt(row.Key)
-	if err != nil || kind == rowCanceled {
-		s.canceled[id] = true
+	if err != nil {
 		return err
 	}
 	record, err := DecodeRecord(row.Value)
@@ -297,7 +295,7 @@ func (b *books) accountOf(item string) *account {
 	return b.accounts[item]
 }
 
-// noteArchived counts an archived cart. That copy is final, so it takes the place of any in the shard.
+// noteArchived counts an archived cart. It takes the place of the shard's row, unless that is a later version.
 func (b *books) noteArchived(layout Layout, row kv.Item) error {
 	id, badID := archivedCartAt(row.Key)
 	shard, noShard := layout.ShardOf(id)
@@ -306,13 +304,16 @@ func (b *books) noteArchived(layout Layout, row kv.Item) error {
 	}
 	record, err := DecodeRecord(row.Value)
 	s := &b.shards[slices.Index(layout.Cells, shard.Cell)*layout.ShardsPerCell+shard.Number]
-	if own, inShard := s.carts[id]; inShard && !own.Sealed {
-		s.sealed[id] = bytes.Clone(row.Value)
-	} else if !inShard {
+	switch own, inShard := s.carts[id]; {
+	case !inShard:
 		s.latestArchived = max(s.latestArchived, int64(id.Born))
+	case own.Version > record.Version:
+		return err
+	case own.Version < record.Version || !own.Sealed:
+		s.sealed[id] = bytes.Clone(row.Value)
 	}
 	delete(s.carts, id)
-	b.noteCart(s, id, record)
+	b.noteCart(s, record)
 	return err
 }
 
@@ -320,18 +321,15 @@ func (b *books) noteShard(s *shardRows) {
 	for item, share := range s.shares {
 		b.accountOf(item).holdingOf(s.Shard).share = *share
 	}
-	for id, record := range s.carts {
-		b.noteCart(s, id, record)
+	for _, record := range s.carts {
+		b.noteCart(s, record)
 	}
 	for _, item := range s.repairing {
 		b.accountOf(item).doubted = true
 	}
 }
 
-func (b *books) noteCart(s *shardRows, id CartID, record Record) {
-	if record.State == Placed && s.canceled[id] {
-		return
-	}
+func (b *books) noteCart(s *shardRows, record Record) {
 	for _, line := range record.Units() {
 		a := b.accountOf(line.Item)
 		if a.inCarts == nil {

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -52,22 +51,20 @@ func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, wai
 	case err != nil:
 		return Cart{}, err
 	case len(order) > MaxOrderSize:
-		return Cart{}, failf(BadRequest, "an order has at most %d bytes, not %d", MaxOrderSize, len(order))
-	case waitRemote && c.layout.NoStandby:
-		return Cart{}, errNoStandby
+		return Cart{}, errOrderTooLong(order)
 	}
 	ch := change{likelyNew: len(lines) > 0, finishes: true, takesHeld: len(lines) == 0, waitRemote: waitRemote, keys: keys}
 	if ch.keyOps, err = c.storedOps(id, keys); err != nil {
 		return Cart{}, err
 	}
-	digest := digestOf(ch.keyOps)
+	digest, now := digestOf(ch.keyOps), d.Wall()
 	ch.apply = func(old Record) (Record, error) {
-		next := Record{State: Placed, Lines: lines, Order: order, keys: digest}
+		next := Record{State: Placed, Lines: lines, Order: order, PlacedAt: now, Version: now, keys: digest}
 		if len(lines) == 0 {
 			next.Lines = old.Lines
 		}
 		switch {
-		case old.State == Placed && slices.Equal(old.Lines, next.Lines) && bytes.Equal(old.Order, order) && old.keys == digest:
+		case old.State == Placed && slices.Equal(old.Lines, next.Lines) && old.wasPlacedWith(order) && old.keys == digest:
 			return old, nil
 		case old.State == 0 && len(lines) == 0:
 			return old, failf(BadRequest, "cart %v holds nothing, so give its lines", id)
@@ -87,24 +84,30 @@ func checkUnfinished(id CartID, r Record) error {
 	return nil
 }
 
-// Cancel frees the units of a hold or an order, however old. It writes the cart even if there is none, and so stops a late attempt.
+// Cancel frees the units of a hold, or those of an order that have not been returned, however old, unless it is final. It writes
+// the cart even if there is none, and so stops a late attempt.
 // With waitRemote, in a durable shard, or if the order is sure to survive a failover, it answers only once the standby has the cancel.
 //
 // The operations on keys take effect only if it cancels an order. So they can undo those of a Place whose outcome is unknown.
 func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool, keys ...KeyOp) (Cart, error) {
 	c := inv.begin(d)
-	if waitRemote && c.layout.NoStandby {
-		return Cart{}, errNoStandby
-	}
 	keyOps, err := c.storedOps(id, keys)
 	if err != nil {
 		return Cart{}, err
 	}
-	return c.update(id, change{cancels: true, finishes: true, waitRemote: waitRemote, keys: keys, keyOps: keyOps, apply: func(old Record) (Record, error) {
-		if old.State == Canceled || old.State == Expired {
+	now := d.Wall()
+	return c.update(id, change{revises: true, finishes: true, waitRemote: waitRemote, keys: keys, keyOps: keyOps, apply: func(old Record) (Record, error) {
+		switch {
+		case old.State == Canceled || old.State == Expired:
 			return old, nil
+		case old.State != Placed:
+			return Record{State: Canceled, Lines: old.Lines}, nil
+		case old.Final:
+			return old, failf(OrderFinal, "order %v is final, so it cannot be canceled; its units can be returned", id)
 		}
-		return Record{State: Canceled, Lines: old.Lines, Order: old.Order, Sealed: old.Sealed, Waited: old.Waited}, nil
+		next := old.revised(now)
+		next.State = Canceled
+		return next, nil
 	}})
 }
 
@@ -118,9 +121,9 @@ func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
 	var found storedCart
 	closed := false
 	err = c.persist(func() (err error) {
-		found, err = c.findCart(shard, id, true)
+		found, err = c.findCart(shard, id, toShow)
 		if closed = CodeOf(err) == ShardClosed; closed {
-			found, err = c.findCart(shard, id, false)
+			found, err = c.findCart(shard, id, evenIfClosed)
 		} else if err == nil {
 			err = c.checkShowable(shard, id, found)
 		}
@@ -132,10 +135,10 @@ func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
 	case found.State == 0 && closed:
 		return Cart{}, errClosed(shard)
 	case found.State == 0:
-		return Cart{}, failf(CartNotFound, "there is no cart %v", id)
+		return Cart{}, errNoCart(id)
 	}
-	isFinal := found.Sealed && found.State != Placed // The failover may have dropped the cancel of a sealed order.
-	return Cart{ID: id, Record: found.Record, ShardClosed: closed && !isFinal}, nil
+	isLast := found.Sealed && found.PlacedAt == 0 // The failover may have dropped a change of a sealed order.
+	return Cart{ID: id, Record: found.Record, ShardClosed: closed && !isLast}, nil
 }
 
 // CheckOpen returns nil if a shard answers and is open. It makes one attempt, so that a caller can soon try another cell.
@@ -146,20 +149,23 @@ func (inv *Inventory) CheckOpen(d Driver, shard Shard) error {
 
 // A storedCart is a cart as it was found.
 type storedCart struct {
-	Record         // Zero if there is none.
-	row    kv.Item // In the shard.
-	tooOld bool    // The shard has no row, and will never take one with this id.
-
-	canceledApart bool // It is a sealed order, whose cancel is a row of its own.
-	durable       bool // Its shard was found to be.
+	Record                 // Zero if there is none.
+	row         kv.Item    // In the shard.
+	tooOld      bool       // The shard has no row, and will never take a new cart with this id.
+	durable     bool       // Its shard was found to be.
+	absentSince kv.Version // Of the missing row, if it was read toRevise.
 }
 
-// needsSafeCancel reports whether the cart is an order that a failover may be unable to drop, though it could drop a cancel.
-func (s storedCart) needsSafeCancel() bool {
-	if s.State == Placed || s.canceledApart {
-		return s.Waited || s.Sealed
+// survivesFailover reports whether the cart is an order that a failover may be unable to drop, though it could drop a change.
+func (s storedCart) survivesFailover() bool { return s.Waited || s.Sealed && s.PlacedAt != 0 }
+
+// asFound is the condition of a write that follows from the cart. It is not enough that the row of an archived one is still
+// absent: another caller may have changed it meanwhile, and that change may have been archived too.
+func (s storedCart) asFound() kv.Condition {
+	if s.tooOld {
+		return kv.Condition{Test: kv.IfAbsentSince, Version: s.absentSince}
 	}
-	return s.Waited && s.row.Found // What the archive has is safe.
+	return unchanged(s.row)
 }
 
 func decodeCart(row kv.Item) (found storedCart, err error) {
@@ -169,17 +175,29 @@ func decodeCart(row kv.Item) (found storedCart, err error) {
 	return found, err
 }
 
-// findCart looks in the archive only after the shard. A cart moves the other way, so it cannot be missed.
-func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, error) {
-	ops := []kv.Op{get(shard.cartKey(id)), get(shard.key(rowHorizon)), get(shard.canceledKey(id)), get(shard.key(rowDurable))}
-	if mustBeOpen {
-		ops = shard.whileOpen(ops...)
+// A purpose is what a cart is read for.
+type purpose int
+
+const (
+	toShow purpose = iota // Or to write it, unless it is archived.
+	toRevise
+	evenIfClosed
+)
+
+// findCart looks in the archive only after the shard. A cart leaves the shard only once the archive has it, so it cannot be missed.
+func (c call) findCart(shard Shard, id CartID, why purpose) (storedCart, error) {
+	ops, first := shard.whileOpen(get(shard.cartKey(id)), get(shard.key(rowHorizon)), get(shard.key(rowDurable))), 1
+	switch why {
+	case toRevise:
+		ops = append(ops, kv.Op{Kind: kv.Watch, Key: shard.cartKey(id)})
+	case evenIfClosed:
+		ops, first = ops[1:], 0
 	}
 	result, err := c.execInShard(shard, kv.Command{Ops: ops})
 	if err != nil {
 		return storedCart{}, err
 	}
-	rows := result.Items[len(ops)-4:]
+	rows := result.Items[first:]
 	horizon, err := numberIn(rows[1])
 	if err != nil {
 		return storedCart{}, err
@@ -188,10 +206,10 @@ func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, err
 	if !rows[0].Found && int64(id.Born) <= horizon {
 		found, err = c.findInArchive(id)
 	}
-	if rows[2].Found && found.State == Placed {
-		found.State, found.canceledApart = Canceled, true
+	if why == toRevise {
+		found.absentSince = rows[3].Version
 	}
-	found.durable = rows[3].Found && !c.layout.NoStandby // A restore may have brought the row.
+	found.durable = rows[2].Found && !c.layout.NoStandby // A restore may have brought the row.
 	return found, err
 }
 

@@ -71,21 +71,13 @@ func (c call) checkShowable(shard Shard, id CartID, found storedCart) error {
 	if !found.durable || found.State == 0 || found.State == Held {
 		return nil
 	}
-	keys, ops := [][]byte{shard.cartKey(id)}, []kv.Op{{Kind: kv.Check, Key: shard.cartKey(id), If: unchanged(found.row)}}
-	if found.canceledApart {
-		keys = append(keys, shard.canceledKey(id))
-		ops = append(ops, kv.Op{Kind: kv.Check, Key: keys[1], If: kv.Condition{Test: kv.IfPresent}})
-	}
-	return c.checkConfirmed(shard, ops, keys...)
+	return c.checkConfirmed(shard, shard.cartKey(id), unchanged(found.row))
 }
 
-// checkConfirmed tests that some rows are as they were read, and that no failover to a standby can drop their values.
-func (c call) checkConfirmed(shard Shard, asRead []kv.Op, keys ...[]byte) error {
-	ops := shard.whileOpen(asRead...)
-	for _, key := range keys {
-		ops = append(ops, kv.Op{Kind: kv.Check, Key: key, If: kv.Condition{Test: kv.IfConfirmed}})
-	}
-	result, err := c.execInShard(shard, kv.Command{Ops: ops})
+// checkConfirmed tests that a row is as it was read, and that no failover to a standby can drop its value.
+func (c call) checkConfirmed(shard Shard, key []byte, asRead kv.Condition) error {
+	confirmed := kv.Op{Kind: kv.Check, Key: key, If: kv.Condition{Test: kv.IfConfirmed}}
+	result, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(kv.Op{Kind: kv.Check, Key: key, If: asRead}, confirmed)})
 	if err == nil && result.Code == kv.ConditionFailed {
 		return errUnconfirmed
 	}

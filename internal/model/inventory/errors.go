@@ -13,9 +13,11 @@ type Code string
 
 // Only after Unknown may the call have taken effect.
 const (
-	SoldOut      Code = "sold_out"       // See Error.Item and Error.Available.
-	CartEnded    Code = "cart_ended"     // It was canceled or has expired, or its id is too old for a new cart.
-	CartNotFound Code = "cart_not_found" // Only from Inventory.Cart.
+	SoldOut        Code = "sold_out"       // See Error.Item and Error.Available.
+	CartEnded      Code = "cart_ended"     // It was canceled or has expired, or its id is too old for a new cart.
+	CartNotFound   Code = "cart_not_found" // From a read, a return or an update.
+	OrderFinal     Code = "order_final"    // It cannot be canceled.
+	VersionChanged Code = "version_changed"
 
 	ConditionFailed Code = "condition_failed" // On one of a customer's keys. See Error.FailedOp.
 
@@ -29,7 +31,7 @@ const (
 	WrongCustomer   Code = "wrong_customer" // The cart's id was made for another, or for none.
 	Overflow        Code = "overflow"
 	CartIDReused    Code = "cart_id_reused"    // It was placed with other lines, another order or other keys.
-	RequestIDReused Code = "request_id_reused" // It was first used to add another number of units.
+	RequestIDReused Code = "request_id_reused" // It was first used for other units.
 	Rejected        Code = "rejected"          // The store will not run the command; see Error.Cause.
 	Damaged         Code = "damaged"           // The stored rows break an invariant, or cannot be decoded.
 
@@ -39,7 +41,7 @@ const (
 // Outcome classifies a code, as the store's codes are classified.
 func (c Code) Outcome() kv.Outcome {
 	switch c {
-	case SoldOut, CartEnded, CartNotFound, ConditionFailed:
+	case SoldOut, CartEnded, CartNotFound, OrderFinal, VersionChanged, ConditionFailed:
 		return kv.Answered
 	case Unavailable, ShardClosed, Replaying:
 		return kv.Refused
@@ -51,7 +53,7 @@ func (c Code) Outcome() kv.Outcome {
 
 // isPermanent reports whether the code comes from a row that also stops every late attempt of the same call.
 func (c Code) isPermanent() bool {
-	return c == CartEnded || c == CartIDReused || c == RequestIDReused
+	return c == CartEnded || c == OrderFinal || c == CartIDReused || c == RequestIDReused
 }
 
 // An Error says why a call did not succeed.
@@ -96,6 +98,12 @@ func isTransient(err error) bool {
 func errClosed(shard Shard) error {
 	return failf(ShardClosed, "shard %v may lack its last carts, and is closed until the cell that was failed over is back; use another cell for new carts, "+
 		"or see `cellstone status` for whether to open it with `cellstone inventory reopen NAME %s --accept-loss`", shard, shard.Cell)
+}
+
+func errNoCart(id CartID) error { return failf(CartNotFound, "there is no cart %v", id) }
+
+func errOrderTooLong(order []byte) error {
+	return failf(BadRequest, "an order has at most %d bytes, not %d", MaxOrderSize, len(order))
 }
 
 func errUnknownItem(item string) error {

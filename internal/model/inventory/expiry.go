@@ -14,18 +14,19 @@ const (
 	firstExpiryPage = 64
 
 	// expiryRead is how many carts one command reads. All could have become the largest orders since the scan.
-	expiryRead = kv.MaxCommandSize/MaxOrderSize - 4
+	expiryRead = kv.MaxCommandSize / maxRecordSize
 )
 
-// A term is the time of a hold. The caller's clock dates it, unless the shard finds that date too early.
-type term struct {
-	from   kv.Timestamp
-	length time.Duration
+// A duePage has the carts whose holds were due at some time.
+type duePage struct {
+	now   kv.Timestamp
+	carts []dueCart
+	next  []byte // The key to go on from, unless it is the last.
 }
 
-// isRecent fails if the term has lost more than wrong clocks may take from a ttl. A tighter bound would fail calls that are only slow.
-func (t term) isRecent(s Shard) kv.Op {
-	return kv.Op{Kind: kv.Check, Key: s.key(rowHorizon), If: kv.Condition{Test: kv.IfBefore, Version: t.from.Add(kv.TimeTolerance + t.length/10)}}
+type dueCart struct {
+	id   CartID
+	owed time.Duration // If it is positive, the hold was taken in doubt, and may have lasted this much too little.
 }
 
 // A dueHold is one that is past its time.
@@ -41,15 +42,15 @@ type dueHold struct {
 // shard can take them. See journal/6321-carts-at-the-peak.md.
 func (inv *Inventory) ExpireHolds(d Driver, shard Shard) error {
 	c := inv.begin(d)
-	due, next, err := c.scanDue(shard, nil, firstExpiryPage)
-	for err == nil && (len(due) > 0 || next != nil) {
-		groups, after := slices.Collect(slices.Chunk(due, expiryRead)), next
-		due, next = nil, nil
+	due, err := c.scanDue(shard, nil, firstExpiryPage)
+	for err == nil && (len(due.carts) > 0 || due.next != nil) {
+		groups, now, after := slices.Collect(slices.Chunk(due.carts, expiryRead)), due.now, due.next
+		due = duePage{}
 		err = c.each(len(groups)+1, func(c call, i int) (err error) {
 			if i < len(groups) {
-				return c.expire(shard, groups[i])
+				return c.expire(shard, groups[i], now)
 			} else if after != nil {
-				due, next, err = c.scanDue(shard, after, kv.MaxScanLimit)
+				due, err = c.scanDue(shard, after, kv.MaxScanLimit)
 			}
 			return err
 		})
@@ -57,33 +58,37 @@ func (inv *Inventory) ExpireHolds(d Driver, shard Shard) error {
 	return err
 }
 
-// scanDue returns a page of the carts whose holds are due. Unless it is the last, next is the key to go on from.
-func (c call) scanDue(shard Shard, after []byte, limit int) (due []CartID, next []byte, _ error) {
-	firstNotDue := shard.dueKey(CartID{}, c.Wall()+1)
+func (c call) scanDue(shard Shard, after []byte, limit int) (due duePage, _ error) {
+	due.now = c.Wall()
+	watched, firstNotDue := c.inventory.leaps.timeSince(due.now, c.Now()), shard.dueKey(CartID{}, due.now+1)
 	page, next, err := c.scan(Carts, shard.key(rowDue), after, limit)
 	if err != nil {
-		return nil, nil, err
+		return due, err
 	}
 	for _, row := range page.Items {
 		if bytes.Compare(row.Key, firstNotDue) >= 0 {
-			return due, nil, nil
+			return due, nil
 		}
 		id, err := shard.cartAt(row.Key)
 		if err != nil {
-			return nil, nil, err
+			return due, err
 		}
-		due = append(due, id)
+		length, err := doubtedLengthIn(row)
+		if err != nil {
+			return due, err
+		}
+		due.carts = append(due.carts, dueCart{id: id, owed: length - watched})
 	}
-	return due, next, nil
+	due.next = next
+	return due, nil
 }
 
-// expire reads some carts, and expires those that have not been placed, canceled or renewed since the scan.
-func (c call) expire(shard Shard, ids []CartID) error {
-	now := c.Wall()
+// expire reads some carts, and expires those that have not been placed, canceled or renewed since the scan. It renews any that is owed time.
+func (c call) expire(shard Shard, carts []dueCart, now kv.Timestamp) error {
 	ops := shard.whileOpen(shard.hasReached(now))
 	firstCart := len(ops)
-	for _, id := range ids {
-		ops = append(ops, get(shard.cartKey(id)))
+	for _, due := range carts {
+		ops = append(ops, get(shard.cartKey(due.id)))
 	}
 	result, err := c.execInShard(shard, kv.Command{Ops: ops})
 	if err = mustHaveReached(result, err); err != nil {
@@ -91,20 +96,36 @@ func (c call) expire(shard Shard, ids []CartID) error {
 	}
 	var groups [][]dueHold
 	room := 0
-	for i, id := range ids {
+	for i, due := range carts {
 		cart, err := decodeCart(result.Items[firstCart+i])
 		if err != nil {
 			return err
 		} else if cart.State != Held || cart.Expires > now {
+			continue
+		} else if due.owed > 0 {
+			if err := c.renew(due.id, cart.Expires, &term{from: now, length: due.owed}); err != nil {
+				return err
+			}
 			continue
 		}
 		needs := 2 + len(cart.Lines)
 		if needs > room {
 			groups, room = append(groups, nil), kv.MaxOps-1
 		}
-		groups[len(groups)-1], room = append(groups[len(groups)-1], dueHold{id, cart}), room-needs
+		groups[len(groups)-1], room = append(groups[len(groups)-1], dueHold{due.id, cart}), room-needs
 	}
 	return c.each(len(groups), func(c call, i int) error { return c.writeExpiries(shard, groups[i]) })
+}
+
+// renew gives a hold another term, unless it has changed since it was read.
+func (c call) renew(id CartID, expires kv.Timestamp, t *term) error {
+	_, err := c.update(id, change{term: t, apply: func(r Record) (Record, error) {
+		if r.State == Held && r.Expires == expires {
+			r.Expires = t.from.Add(t.length)
+		}
+		return r, nil
+	}})
+	return err
 }
 
 // hasReached lets the shard's range confirm a caller's clock, which may be one that its cell still doubts. So a hold ends, and a cart

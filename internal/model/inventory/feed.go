@@ -11,20 +11,31 @@ func rowOf(key []byte) (shard, row []byte) {
 // DescribesCart reports whether a write to a key of the table of carts belongs in the inventory's change feed.
 func DescribesCart(key []byte) bool {
 	_, row := rowOf(key)
-	return bytes.HasPrefix(row, []byte(rowCart)) || bytes.HasPrefix(row, []byte(rowCanceled))
+	return bytes.HasPrefix(row, []byte(rowCart))
 }
 
-// CartOfChange returns what a write for which DescribesCart holds has made of its cart. An order that is canceled after it
-// was archived has only its state. It returns false for a write that only prepares a cart for the archive.
+// CartOfChange returns what a write for which DescribesCart holds has made of its cart. It returns false for a write that
+// only prepares a cart for the archive.
 func CartOfChange(key, value []byte) (id CartID, record Record, changed bool, err error) {
-	name, row := rowOf(key)
+	name, _ := rowOf(key)
 	shard, err := parseShard(string(name))
 	if err == nil {
 		id, err = shard.cartAt(key)
 	}
-	if err != nil || bytes.HasPrefix(row, []byte(rowCanceled)) {
-		return id, Record{State: Canceled}, true, err
+	if err != nil {
+		return id, record, false, err
 	}
 	record, err = DecodeRecord(value)
 	return id, record, !record.Sealed, err
+}
+
+// IsDerived reports whether a key of the table of carts is one that a repair works out from the carts. The feed leaves those
+// out, since every sale writes some and a restore ends with a repair.
+func IsDerived(key []byte) bool {
+	_, row := rowOf(key)
+	if !bytes.HasPrefix(row, []byte(rowItem)) {
+		return bytes.HasPrefix(row, []byte(rowDue))
+	}
+	counter := string(row[bytes.LastIndexByte(row, '/')+1:])
+	return counter == rowFree || counter == rowReceived || counter == rowReturned
 }

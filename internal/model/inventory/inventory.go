@@ -2,12 +2,13 @@
 //
 // Each cell has a few shards. A shard is one tag that holds shares of stock, and carts. Each item has one home, a hashed tag
 // with the rest of its units. Units move only between a home and a shard, as running totals that anybody may deliver again.
-// So there are no locks and no coordinator, and a caller may die at any step. docs/formats/inventory.md has the rows.
+// So there are no locks and no coordinator, and a caller may die at any step. internal/model/inventory/FORMAT.md has the rows.
 //
 // These hold through any failover:
 //
-//  1. For each item, stocked = free at home + in transit + free in shards + held + placed. No term is negative.
-//  2. A cart takes all its lines or none, once for each id.
+//  1. For each item, stocked = free at home + in transit + free in shards + held + placed. No term is negative. Units that were
+//     returned are free again, or if they were not restocked, count as placed for ever.
+//  2. A cart takes all its lines or none, once for each id. A return applies once for each request id.
 //  3. Acknowledged orders never exceed the stock, and none is lost, except by AcceptLoss. Even then 1 and 2 hold, and the
 //     orders that waited for their standby survive. In a durable shard they all wait.
 //  4. SoldOut means that the whole fleet had too few unheld units at one moment, no earlier than 1 s before the call.
@@ -58,6 +59,7 @@ type Inventory struct {
 	fetches   fetches
 	shortages shortages
 	holds     recentHolds
+	leaps     leaps
 
 	fetchingAhead sync.Map    // Its keys are the shareIDs for which that is being done.
 	hasStock      atomic.Bool // A change of stock has succeeded outside any restore.
@@ -108,7 +110,7 @@ func (c call) exec(table Table, cmd kv.Command) (kv.Result, error) {
 	if cmd.Timeout = min(cmd.Timeout, c.Remaining()); cmd.Timeout <= 0 {
 		return kv.Result{}, errDeadline
 	}
-	cmd.Finishes = c.goesAhead && table == Carts
+	cmd.OfInventory, cmd.Finishes = true, c.goesAhead && table == Carts
 	result := c.Exec(table, cmd)
 	if result.Code == kv.NoStandby && !c.needsStandby {
 		return c.execOnOnlyCopy(table, cmd)

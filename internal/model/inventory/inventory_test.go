@@ -29,6 +29,10 @@ func (noStore) Wall() kv.Timestamp { return testID.Born }
 func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 	inv, d := New(func() Layout { return testLayout }), noStore{}
 	place := func(lines ...Line) error { return errorIn(inv.Place(d, testID, lines, nil, false)) }
+	list := func(filter Filter, cursor string, limit int) error {
+		_, _, err := inv.List(d, filter, cursor, limit)
+		return err
+	}
 	var tooMany []Line
 	for i := range MaxLines + 1 {
 		tooMany = append(tooMany, Line{fmt.Sprint("item ", i), 1})
@@ -41,7 +45,7 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		says string
 	}{
 		{place(Line{"mug", 1}, Line{"cap", 1}, Line{"mug", 2}), BadRequest, `"mug" twice`},
-		{place(tooMany...), BadRequest, "at most 20 lines"},
+		{place(tooMany...), BadRequest, "at most 100 lines"},
 		{place(Line{"mug", 0}), BadRequest, "at least 1"},
 		{place(Line{"mug", -1}), BadRequest, "at least 1"},
 		{place(Line{"mug", math.MaxInt64}), Overflow, "at most"},
@@ -60,7 +64,23 @@ func TestBadInputIsRefusedBeforeAnyCommand(t *testing.T) {
 		{errorIn(inv.Hold(d, testID, mugs, 0)), BadRequest, "a hold lasts"},
 		{errorIn(inv.Hold(d, testID, mugs, math.MaxInt64)), BadRequest, "a hold lasts"},
 		{errorIn(inv.Cancel(d, elsewhere, false)), UnknownCell, "north-9"},
+		{errorIn(inv.Return(d, testID, Return{RequestID: "r"}, false)), BadRequest, "needs a line"},
+		{errorIn(inv.Return(d, testID, Return{Lines: mugs}, false)), BadRequest, "request id"},
+		{errorIn(inv.Return(d, testID, Return{RequestID: "r", Lines: []Line{{"mug", -1}}}, false)), BadRequest, "at least 1"},
+		{errorIn(alone.Return(d, testID, Return{RequestID: "r", Lines: mugs}, true)), BadRequest, "no standby"},
+		{errorIn(inv.Update(d, testID, Update{}, false)), BadRequest, "or makes it final"},
+		{errorIn(inv.Update(d, testID, Update{Order: new(make([]byte, MaxOrderSize+1))}, false)), BadRequest, "an order has at most"},
 		{errorIn(inv.Cart(d, elsewhere)), UnknownCell, "north-9"},
+		{errorIn(inv.ImportStock(d, mugs, "")), BadRequest, "request id"},
+		{errorIn(inv.ImportStock(d, nil, "r")), BadRequest, "needs an item"},
+		{errorIn(inv.ImportStock(d, []Line{{"mug", 1}, {"cap", 1}, {"mug", 1}}, "r")), BadRequest, `"mug" twice`},
+		{errorIn(inv.ImportStock(d, []Line{{"cap", 1}, {"mug", -1}}, "r")), BadRequest, "only adds"},
+		{list(Filter{}, "", 0), BadRequest, "1 to 1000 carts"},
+		{list(Filter{}, "AAAAAAAAAAAA", 1), BadRequest, "the cursor"},
+		{list(Filter{State: Placed}, new(listCursor).encode(Filter{}), 1), BadRequest, "another filter"},
+		{list(Filter{Since: testID.Born.Add(time.Hour)}, "", 1), BadRequest, "in the future"},
+		{list(Filter{Since: 2, Until: 1}, "", 1), BadRequest, "must be later"},
+		{list(Filter{Customer: new("")}, "", 1), BadRequest, "a customer's name"},
 		{errorIn(inv.Stock(d, "{mug}")), BadRequest, "no braces"},
 		{errorIn(inv.AddStock(d, "mug", 1, "")), BadRequest, "request id"},
 		{errorIn(inv.AddStock(d, "mug", math.MinInt64, "r")), Overflow, "at most"},
@@ -128,6 +148,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		f.Add(whole[:n])
 	}
 	f.Add(Record{State: Placed, Lines: []Line{{"mug", -2}}}.encode())
+	f.Add(Record{State: Placed, Lines: mugs, PlacedAt: 1, Version: 2, Returned: mugs, returns: []returnRequest{{1, 2}}}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		record, err := DecodeRecord(value)
 		if err != nil {

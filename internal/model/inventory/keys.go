@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// The names of rows are part of the stored format; see docs/formats/inventory.md.
+// The names of rows are part of the stored format; see internal/model/inventory/FORMAT.md.
 const (
 	rowFree = "free" // At a home, and for each item in a shard.
 
@@ -24,7 +24,6 @@ const (
 	// In a shard.
 	rowItem      = "item/"
 	rowCart      = "cart/"
-	rowCanceled  = "canceled/"
 	rowDue       = "due/"
 	rowRepairing = "repairing/"
 	rowOwn       = "own/"
@@ -40,6 +39,10 @@ func homeKey(item, row string) []byte { return []byte("{" + item + "}/" + row) }
 // requestKey is outside the prefix of homeKey, so that one scan reads a home's counters and nothing else.
 func requestKey(item, requestID string) []byte {
 	return []byte("{" + item + "}:request/" + kv.ParseRequestID(requestID).String())
+}
+
+func importKey(requestID string) []byte {
+	return []byte("{" + kv.ParseRequestID(requestID).String() + "}:import")
 }
 
 // key joins the parts of a row's name.
@@ -59,9 +62,6 @@ func (s Shard) key(parts ...string) []byte {
 func (s Shard) itemKey(item, row string) []byte { return s.key(rowItem, item, "/", row) }
 
 func (s Shard) cartKey(id CartID) []byte { return s.key(rowCart, id.name()) }
-
-// canceledKey marks an order that was canceled after it had been sealed.
-func (s Shard) canceledKey(id CartID) []byte { return s.key(rowCanceled + id.name()) }
 
 // dueKey sorts a shard's holds by their expiry.
 func (s Shard) dueKey(id CartID, expires kv.Timestamp) []byte {

@@ -40,7 +40,7 @@ const (
 type Layout struct {
 	Cells         []string      // Those that have shards. A shard outlives its cell, so none is ever removed.
 	ShardsPerCell int           // It never changes, or a retry could reach another shard.
-	Keep          time.Duration // A finished cart stays in its shard for this long.
+	Keep          time.Duration // A cart stays in its shard until it has finished, and its id is this old.
 	NoStandby     bool          // The tables have no standbys, so transfers do not wait for any.
 	Durable       bool          // Orders and cancels always wait. A shard may say so too, and is then obeyed.
 	Generation    uint64        // It rises with each change of Durable. Only SetDurable and Reopen need it.

@@ -140,7 +140,7 @@ func (inv *Inventory) Key(d Driver, cell, customer string, name []byte) (found k
 		if !result.Items[3].Found || !row.Found {
 			return nil
 		}
-		return c.checkConfirmed(shard, []kv.Op{{Kind: kv.Check, Key: witness, If: hasVersion(row.Version)}}, witness)
+		return c.checkConfirmed(shard, witness, hasVersion(row.Version))
 	})
 	return found, err
 }

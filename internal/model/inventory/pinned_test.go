@@ -11,6 +11,8 @@ func TestPinnedFormats(t *testing.T) {
 	defer f.Check()
 	record := golden.Full[Record]()
 	record.State = Placed // A hold cannot be sealed.
+	record.Version = record.PlacedAt + record.replaced
+	record.Returned, record.Scrapped = []Line{{record.Lines[0].Item, 2}}, []Line{{record.Lines[0].Item, 1}}
 	golden.Sample(f, "cart", record, (*Record).encode, DecodeRecord)
 
 	id := CartID{Cell: "east", Born: 0x663a1f0c2b000, Random: 0x5e0c41d2a97b3f68}
@@ -22,9 +24,9 @@ func TestPinnedFormats(t *testing.T) {
 	golden.Sample(f, "key in the archive", id, func(id *CartID) []byte { return archiveKey(*id) }, archivedCartAt)
 	f.Linef("tables: %s %s %s", Items.Name("shop"), Carts.Name("shop"), Archive.Name("shop"))
 	for _, key := range [][]byte{
-		homeKey("hat", rowStocked), homeKey("hat", rowFree), requestKey("hat", "delivery-1"),
+		homeKey("hat", rowStocked), homeKey("hat", rowFree), requestKey("hat", "delivery-1"), importKey("delivery-1"),
 		homeKey("hat", rowGranted+shard.String()), homeKey("hat", rowReclaimed+shard.String()),
-		shard.itemKey("hat", rowReceived), shard.itemKey("hat", rowReturned), shard.canceledKey(id), shard.dueKey(id, 255),
+		shard.itemKey("hat", rowReceived), shard.itemKey("hat", rowReturned), shard.dueKey(id, 255),
 		shard.key(rowRepairing, "hat"), shard.key(rowHorizon), shard.key(rowOpen), shard.key(rowSettled), shard.key(rowReplaying),
 	} {
 		f.Linef("key: %s", key)

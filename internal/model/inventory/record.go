@@ -15,13 +15,16 @@ import (
 
 // Limits on input.
 const (
-	MaxLines     = 20
+	MaxLines     = 100
+	MaxReturns   = 256 // Of one order.
 	MaxOrderSize = 64 << 10
 	MaxNameSize  = 200
 	MaxHold      = 30 * 24 * time.Hour
 
 	// MaxStock bounds the units of one item, sold or not. It leaves the running totals room to move them all millions of times.
 	MaxStock = 1_000_000_000_000
+
+	maxRecordSize = MaxOrderSize + MaxLines*(MaxNameSize+24) + MaxReturns*16 + 128
 )
 
 // A Line is some units of one item.
@@ -45,46 +48,76 @@ func (s State) String() string {
 	return [...]string{"absent", "held", "placed", "canceled", "expired"}[s]
 }
 
+// ParseState is the inverse of String, for a cart that exists.
+func ParseState(name string) (State, error) {
+	for s := Held; s <= Expired; s++ {
+		if s.String() == name {
+			return s, nil
+		}
+	}
+	return 0, failf(BadRequest, "a cart is held, placed, canceled or expired, and not %.40q", name)
+}
+
 // A Record is the row of a cart.
 type Record struct {
 	State   State
-	Lines   []Line       // Sorted by item. A cart that has ended keeps its last lines, but not their units.
+	Lines   []Line       // Sorted by item, as they were held or placed. A cart that has ended keeps its last lines.
 	Order   []byte       // The shop's own text.
 	Expires kv.Timestamp // Of a hold. Until it has been expired, a hold can still be placed.
-	Sealed  bool         // It is in the archive or on its way there, and its row never changes again. See Shard.canceledKey.
+	Sealed  bool         // It is in the archive or on its way there. The next change unseals it.
 
-	// Waited says that the order was placed with waitRemote, so its cancel waits too.
-	Waited bool
+	// The rest is for a cart that has been placed.
+	PlacedAt kv.Timestamp
+	Version  kv.Version // At first it is PlacedAt. It rises with each change.
+	Waited   bool       // The order is sure to survive a failover, so each change of it waits for the standby.
+	Final    bool       // It cannot be canceled.
+	Returned []Line     // The sum of its returns.
+	Scrapped []Line     // The part of those that was not restocked.
 
-	keys uint64 // The digestOf the operations that were placed with the order.
+	keys      uint64          // The digestOf the operations that were placed with the order.
+	replaced  kv.Version      // The version before this one.
+	firstText uint64          // The digestOfText with which it was placed, once that has been replaced.
+	returns   []returnRequest // Those that it has had.
 }
 
-// Units returns the lines that the cart has taken from the stock.
+// Units returns the lines that the cart keeps from the stock.
 func (r Record) Units() []Line {
 	if r.State == Held || r.State == Placed {
-		return r.Lines
+		return plus(r.unreturned(), r.Scrapped, 1)
 	}
-	return nil
+	return r.Scrapped
 }
 
+func (r Record) unreturned() []Line { return plus(r.Lines, r.Returned, -1) }
+
 // difference returns what a cart takes by going from one record to another. A negative quantity is freed.
-func difference(old, next Record) (lines []Line) {
-	if len(old.Units()) == 0 {
-		return slices.Clone(next.Units())
+func difference(old, next Record) []Line { return slices.Clone(plus(next.Units(), old.Units(), -1)) }
+
+// plus adds a multiple of some sorted lines to others, and leaves out each sum of zero. The result may alias lines.
+func plus(lines, others []Line, factor int64) (sums []Line) {
+	if len(others) == 0 {
+		return lines
 	}
-	taken := map[string]int64{}
-	for _, line := range next.Units() {
-		taken[line.Item] += line.Quantity
+	byItem := map[string]int64{}
+	for _, line := range lines {
+		byItem[line.Item] += line.Quantity
 	}
-	for _, line := range old.Units() {
-		taken[line.Item] -= line.Quantity
+	for _, line := range others {
+		byItem[line.Item] += factor * line.Quantity
 	}
-	for _, item := range slices.Sorted(maps.Keys(taken)) {
-		if taken[item] != 0 {
-			lines = append(lines, Line{item, taken[item]})
+	for _, item := range slices.Sorted(maps.Keys(byItem)) {
+		if byItem[item] != 0 {
+			sums = append(sums, Line{item, byItem[item]})
 		}
 	}
-	return lines
+	return sums
+}
+
+func quantityOf(item string, sorted []Line) int64 {
+	if i, found := slices.BinarySearchFunc(sorted, item, func(l Line, item string) int { return cmp.Compare(l.Item, item) }); found {
+		return sorted[i].Quantity
+	}
+	return 0
 }
 
 const recordFormat = 1
@@ -93,14 +126,18 @@ const (
 	recordSealed = 1 << iota
 	recordWaited
 	recordHasKeys
+	recordWasPlaced
+	recordWasChanged
+	recordFinal
 	recordFlags = 1<<iota - 1
 )
 
 func (r Record) encode() []byte {
-	const usualHeader, usualLine = 16, 24
+	const usualHeader, usualLine = 24, 24
 	b := codec.AppendUint(make([]byte, 0, usualHeader+usualLine*len(r.Lines)+len(r.Order)), recordFormat)
 	b = codec.AppendUint(b, r.State)
-	b = codec.AppendUint(b, codec.Flag(r.Sealed, recordSealed)|codec.Flag(r.Waited, recordWaited)|codec.Flag(r.keys != 0, recordHasKeys))
+	b = codec.AppendUint(b, codec.Flag(r.Sealed, recordSealed)|codec.Flag(r.Waited, recordWaited)|codec.Flag(r.keys != 0, recordHasKeys)|
+		codec.Flag(r.PlacedAt != 0, recordWasPlaced)|codec.Flag(r.wasChanged(), recordWasChanged)|codec.Flag(r.Final, recordFinal))
 	b = codec.AppendInt(b, r.Expires)
 	b = codec.AppendUint(b, len(r.Lines))
 	for _, line := range r.Lines {
@@ -109,7 +146,46 @@ func (r Record) encode() []byte {
 	if b = codec.AppendBytes(b, r.Order); r.keys != 0 {
 		b = codec.AppendWord(b, r.keys)
 	}
+	if r.PlacedAt != 0 {
+		b = codec.AppendInt(b, r.PlacedAt)
+	}
+	if r.wasChanged() {
+		b = r.appendChanges(b)
+	}
 	return b
+}
+
+func (r Record) wasChanged() bool { return r.Version != r.PlacedAt }
+
+func (r Record) appendChanges(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, r.Version), r.replaced), r.firstText)
+	for _, line := range r.Lines {
+		b = codec.AppendUint(codec.AppendUint(b, uint64(quantityOf(line.Item, r.Returned))), uint64(quantityOf(line.Item, r.Scrapped)))
+	}
+	b = codec.AppendUint(b, len(r.returns))
+	for _, request := range r.returns {
+		b = codec.AppendWord(codec.AppendWord(b, request.id), request.digest)
+	}
+	return b
+}
+
+func (r *Record) readChanges(from *codec.Reader) {
+	r.Version, r.replaced, r.firstText = kv.Version(from.Int()), kv.Version(from.Int()), from.Uint()
+	for _, line := range r.Lines {
+		returned := from.UintUpTo(uint64(line.Quantity))
+		if returned > 0 {
+			r.Returned = append(r.Returned, Line{line.Item, int64(returned)})
+		}
+		if scrapped := from.UintUpTo(returned); scrapped > 0 {
+			r.Scrapped = append(r.Scrapped, Line{line.Item, int64(scrapped)})
+		}
+	}
+	for range from.UintUpTo(MaxReturns) {
+		r.returns = append(r.returns, returnRequest{from.Word(), from.Word()})
+	}
+	if r.Version <= r.PlacedAt {
+		from.Fail()
+	}
 }
 
 // DecodeRecord reads the row of a cart, from a shard or from the archive.
@@ -121,12 +197,21 @@ func DecodeRecord(value []byte) (Record, error) {
 		r.Fail()
 	}
 	state, flags := State(r.UintUpTo(uint64(Expired))), r.UintUpTo(recordFlags)
-	record := Record{State: state, Sealed: flags&recordSealed != 0, Waited: flags&recordWaited != 0, Expires: kv.Timestamp(r.Int())}
+	record := Record{
+		State: state, Expires: kv.Timestamp(r.Int()),
+		Sealed: flags&recordSealed != 0, Waited: flags&recordWaited != 0, Final: flags&recordFinal != 0,
+	}
 	for range r.UintUpTo(MaxLines) {
 		record.Lines = append(record.Lines, Line{string(r.Bytes()), r.Int()})
 	}
 	if record.Order = r.Bytes(); flags&recordHasKeys != 0 {
 		record.keys = r.Word()
+	}
+	if flags&recordWasPlaced != 0 {
+		record.PlacedAt = kv.Timestamp(r.Int())
+	}
+	if record.Version = record.PlacedAt; flags&recordWasChanged != 0 {
+		record.readChanges(r)
 	}
 	sorted, err := checkLines(record.Lines)
 	if r.Finish() != nil || err != nil || record.State == 0 || !slices.Equal(sorted, record.Lines) || flags != 0 && record.State == Held {

@@ -140,24 +140,28 @@ func (c call) writeTogether(commands []kv.Command) (done int, _ error) {
 	return done, mustHold(results[0], err)
 }
 
-// replayOps returns the writes that take a shard through a page. It leaves out each that a later one replaces, unless it is a
-// cart's last change for the feed, which shows no seal and no delete.
+// replayOps returns the writes that take a shard through a page. It leaves out each that a later one replaces, unless the
+// feed shows it: a version of an order, or any other cart's last change. The feed shows no seal and no delete.
 func (s Shard) replayOps(dropped []DroppedWrite) (ops []kv.Op) {
 	prefix := s.key("")
 	replaced := map[string]bool{} // False if the key has later writes, none of which the feed shows.
 	for _, w := range slices.Backward(dropped) {
 		row, ours := bytes.CutPrefix(w.Key, prefix)
 		isReplaced, hasLater := replaced[string(row)]
-		if !ours || isReplaced || slices.Contains([]string{rowOpen, rowSettled, rowReplaying, rowDurable}, string(row)) {
+		if !ours || slices.Contains([]string{rowOpen, rowSettled, rowReplaying, rowDurable}, string(row)) {
 			continue
 		}
-		op, hidden := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value, Until: w.Expires}, false
+		op := kv.Op{Kind: kv.Put, Key: w.Key, Value: w.Value, Until: w.Expires}
 		if w.Deleted {
 			op = kv.Op{Kind: kv.Delete, Key: w.Key}
 		}
+		hidden, isOrder := false, false
 		if DescribesCart(w.Key) {
-			_, _, changed, _ := CartOfChange(w.Key, w.Value)
-			hidden = w.Deleted || !changed
+			_, record, changed, _ := CartOfChange(w.Key, w.Value)
+			hidden, isOrder = w.Deleted || !changed, record.PlacedAt != 0
+		}
+		if isReplaced && (hidden || !isOrder) {
+			continue
 		}
 		if hasLater {
 			ops[len(ops)-1].Separate = true // The feed has only the last write of a key in each part of a transaction.

@@ -16,15 +16,19 @@ type change struct {
 
 	likelyNew  bool // Try to write the cart without reading it first.
 	waitRemote bool
-	finishes   bool // It is an order or a cancel, and so waits in a durable shard.
+	finishes   bool // It is an order or a cancel, and so goes ahead of new carts.
 	takesHeld  bool // It is an order that gives no lines.
-	cancels    bool
+	revises    bool // It may change an order.
+	overwrites bool // A repeat could undo another caller's change.
 
 	term *term // Of a hold. It may change between attempts.
 
 	keys   []KeyOp // They commit with a write that makes or ends an order.
 	keyOps []kv.Op // The same, as they are sent.
 }
+
+// mustLast reports whether the change waits in a durable shard.
+func (ch change) mustLast() bool { return ch.finishes || ch.revises }
 
 // maxIDLead is how far ahead of the caller's clock a new cart's id may be dated. A later one could not be archived in time.
 const maxIDLead = time.Minute
@@ -45,6 +49,7 @@ type update struct {
 	credits []credit    // Fetched units, which the next write receives.
 	demand  demand
 	doubt   doubt
+	base    kv.Version // Of the order that the last write was to replace.
 	fetched bool
 	answer  Cart
 }
@@ -54,6 +59,8 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 	shard, err := c.layout.ShardOf(id)
 	if err != nil {
 		return Cart{}, err
+	} else if ch.waitRemote && c.layout.NoStandby {
+		return Cart{}, errNoStandby
 	}
 	u := update{call: c, change: ch, id: id, shard: shard, durable: c.layout.Durable, demand: demand{fetches: &c.inventory.fetches, shard: shard}}
 	defer u.demand.set(nil)
@@ -86,7 +93,11 @@ func (u *update) isPostdated() bool { return u.id.Born > u.Wall().Add(maxIDLead)
 
 func (u *update) attempt() error {
 	if u.old == nil {
-		found, err := u.findCart(u.shard, u.id, true)
+		why := toShow
+		if u.revises {
+			why = toRevise
+		}
+		found, err := u.findCart(u.shard, u.id, why)
 		if err != nil {
 			return err
 		}
@@ -95,9 +106,9 @@ func (u *update) attempt() error {
 	old := *u.old
 	u.goesAhead = u.finishes && old.State != 0
 	next, err := u.apply(old.Record)
-	waits := u.waitRemote || u.durable && u.finishes
-	if next.State == Placed && old.State != Placed {
-		next.Waited = waits
+	waits := u.waitRemote || u.durable && u.mustLast()
+	if next.Version != old.Version {
+		next.Waited = next.Waited || waits
 	}
 	value, guessed := next.encode(), u.guessed
 	duplicate := next.State == old.State && bytes.Equal(value, old.encode())
@@ -105,6 +116,8 @@ func (u *update) attempt() error {
 	case guessed && (err != nil || duplicate): // No write would check the guess.
 		u.old = nil
 		return errChanged
+	case CodeOf(err) == CartNotFound:
+		return err
 	case old.State == 0 && old.tooOld:
 		return failf(CartEnded, "the id %v is older than the inventory keeps carts, and has no cart; use a new id", u.id)
 	case old.State == 0 && u.isPostdated():
@@ -113,13 +126,16 @@ func (u *update) attempt() error {
 		return cmp.Or(u.mayShow(old), err)
 	case u.durable && u.takesHeld && !duplicate:
 		return errNeedsLines
+	case u.overwrites && bool(u.doubt) && !duplicate && u.base != 0 && u.base != old.Version:
+		return failf(VersionChanged, "another call has changed order %v meanwhile", u.id)
 	}
 	u.answer = Cart{ID: u.id, Record: next, Duplicate: duplicate, Fetched: u.fetched}
-	cancelWaits := u.cancels && old.needsSafeCancel() && !u.layout.NoStandby
+	revisionWaits := u.revises && old.survivesFailover() && !u.layout.NoStandby
 	switch {
 	case !u.answer.Duplicate:
-		return u.write(old, next, value, waits, waits || cancelWaits)
-	case waits && old.row.Found || cancelWaits:
+		u.base = old.Version
+		return u.write(old, next, value, waits, waits || revisionWaits)
+	case old.row.Found && (waits || revisionWaits): // What the archive has is safe.
 		return u.awaitStandby(old, waits)
 	}
 	return u.mayShow(old)
@@ -139,11 +155,8 @@ func (u *update) awaitStandby(old storedCart, needsStandby bool) error {
 	u.doubt = true // The change stands, so no error may say that nothing was done.
 	u.old = nil
 	check := kv.Op{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)}
-	switch {
-	case old.canceledApart:
-		check.Key, check.If = u.shard.canceledKey(u.id), kv.Condition{Test: kv.IfPresent}
-	case old.State == Placed && !old.needsSafeCancel():
-		// It was first placed without waiting. A seal makes its cancel wait, and is no change to the feed.
+	if old.PlacedAt != 0 && !old.survivesFailover() {
+		// It was written without waiting. A seal makes its later changes wait, and is no change to the feed.
 		old.Sealed = true
 		check.Kind, check.Value = kv.Put, old.encode()
 	}
@@ -153,17 +166,9 @@ func (u *update) awaitStandby(old storedCart, needsStandby bool) error {
 
 // write changes the cart and its units in one transaction, which also receives the credits.
 func (u *update) write(old storedCart, next Record, value []byte, needsStandby, waits bool) error {
-	assert(old.State == 0 || old.State == Held || old.State == Placed && next.State == Canceled, "a finished cart takes no units")
+	assert(old.State == 0 || old.State == Held || u.revises && next.Version > old.Version, "only a later version replaces a finished cart")
 	lines := difference(old.Record, next)
-	ops := append(make([]kv.Op, 0, 4+len(u.keyOps)+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: value})
-	if old.Sealed {
-		// Every copy of a sealed cart must stay the same, so its cancellation is a row of its own. That row is never deleted, so
-		// the units are freed once. The check fails if a failover has dropped the seal, and perhaps the order with it.
-		ops = []kv.Op{
-			{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)},
-			{Kind: kv.Put, Key: u.shard.canceledKey(u.id), If: kv.Condition{Test: kv.IfAbsent}},
-		}
-	}
+	ops := append(make([]kv.Op, 0, 4+len(u.keyOps)+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: old.asFound(), Value: value})
 	if old.State == 0 {
 		afterHorizon := kv.Condition{Test: kv.IfBelow, Version: u.id.Born}
 		ops = append(ops, kv.Op{Kind: kv.Check, Key: u.shard.key(rowHorizon), If: afterHorizon})
@@ -173,10 +178,10 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 	}
 	termOp := -1
 	if next.State == Held {
-		termOp, ops = len(ops), append(ops, u.term.isRecent(u.shard), kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
+		termOp, ops = len(ops), append(ops, u.term.isRecent(u.shard), put(u.shard.dueKey(u.id, next.Expires), u.term.dueValue()))
 	}
 	plainOp := -1
-	if u.finishes && !u.durable && !u.layout.NoStandby {
+	if u.mustLast() && !u.durable && !u.layout.NoStandby {
 		plainOp, ops = len(ops), append(ops, kv.Op{Kind: kv.Check, Key: u.shard.key(rowDurable), If: kv.Condition{Test: kv.IfAbsent}})
 	}
 	firstKey := len(ops)
@@ -211,11 +216,11 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 			return err
 		}
 		if u.old = &found; found.State != Held {
-			u.old = nil // It may have been archived, or canceled since it was sealed. And its shard may be durable.
+			u.old = nil // It may have been archived. And its shard may be durable.
 		}
 		return errChanged
 	case result.FailedOp == termOp:
-		u.term.from = result.Items[0].Version
+		u.term.correct(result.Items[0].Version)
 		return errChanged
 	case result.FailedOp == plainOp:
 		u.durable = true

@@ -16,7 +16,7 @@ type ClockSignature uint64
 // A range moves its clock up to the Seen of each write, so that one client's writes keep their order in a stream and in a
 // backup. That clock never goes back, spreads to other ranges, and dates a failover's cut-off. Without a signature, any writer could
 // set it years ahead. No bound on the lead would do, because a range's clock may really be years ahead of its neighbor's.
-// See journal/1122-a-writer-could-move-a-ranges-clock.md.
+// See journal/bugs/1122-a-writer-could-move-a-ranges-clock.md.
 //
 // A key that is nil or has no secret yet signs nothing and verifies nothing. A ClockKey is not safe for concurrent use.
 type ClockKey struct {

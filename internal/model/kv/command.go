@@ -25,6 +25,9 @@ const (
 	MaxScanLimit   = 1000
 	MaxTTL         = 100 * 365 * 24 * time.Hour
 
+	// MaxInventoryOps takes the place of MaxOps in a command that is OfInventory. One step may replace every line of a cart.
+	MaxInventoryOps = 4 * MaxOps
+
 	// MaxStoredKeySize allows for what a node adds to the key of a shared table. See package sharedtable.
 	MaxStoredKeySize = MaxKeySize + 80
 
@@ -89,12 +92,15 @@ const (
 	IfConfirmed   // It is missing, or no failover to a standby can drop its value.
 	IfReached     // Whatever it holds, the cell's time is known to have reached Version. A clock that may be ahead does not count.
 	IfBefore      // Whatever it holds, a key that expires at Version would be live. A failure gives only the time, as its item's Version.
+
+	// IfSurelyBefore is IfBefore by the latest time that may prove to be true. A failure gives the time that the cell goes by meanwhile.
+	IfSurelyBefore
 )
 
 // A Condition must hold for the whole command to take effect.
 type Condition struct {
 	Test    Test
-	Version Version // For IfVersion, IfAbsentSince, IfBelow, IfReached and IfBefore.
+	Version Version // For IfVersion, IfAbsentSince, IfBelow, IfReached, IfBefore and IfSurelyBefore.
 	Value   []byte  // For IfValue.
 }
 
@@ -154,7 +160,7 @@ type Command struct {
 	Timeout time.Duration // How much longer the sender will wait; after that it is not begun. Zero for no limit.
 	Batch   bool          // It is batch work, which gives way to all else.
 
-	// OfInventory marks a write of the inventory protocol. A node refuses a client's other writes to an inventory's tables.
+	// OfInventory marks a step of the inventory protocol. A node refuses a client's other writes to an inventory's tables.
 	OfInventory bool
 
 	// Finishes marks a step that places or cancels a cart which has been begun. Under load it goes ahead of its range's new work.
@@ -214,9 +220,16 @@ func (c *Command) Validate() error { return c.validate(MaxKeySize) }
 // ValidateStored is Validate for a command from a node, which may have the stored keys of a shared table.
 func (c *Command) ValidateStored() error { return c.validate(MaxStoredKeySize) }
 
+func (c *Command) maxOps() int {
+	if c.OfInventory {
+		return MaxInventoryOps
+	}
+	return MaxOps
+}
+
 func (c *Command) validate(maxKeySize int) error {
-	if len(c.Ops) == 0 || len(c.Ops) > MaxOps {
-		return fmt.Errorf("a request takes 1 to %d operations, not %d", MaxOps, len(c.Ops))
+	if len(c.Ops) == 0 || len(c.Ops) > c.maxOps() {
+		return fmt.Errorf("a request takes 1 to %d operations, not %d", c.maxOps(), len(c.Ops))
 	}
 	for i := range c.Ops {
 		op := &c.Ops[i]
@@ -247,7 +260,7 @@ func (c *Command) validate(maxKeySize int) error {
 
 func (op *Op) validate(maxKeySize int) error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfBefore:
+	case !op.Kind.isForUsers() || op.If.Test > IfSurelyBefore:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0 && op.Kind != Scan:
 		return errors.New("the key is empty")

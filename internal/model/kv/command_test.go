@@ -26,7 +26,7 @@ func TestValidate(t *testing.T) {
 		{[]Op{{Kind: Control, Key: k}}, "unknown operation"},
 		{[]Op{{Kind: Call, Key: k}}, "unknown operation"},
 		{[]Op{{Kind: Watch + 1, Key: k}}, "unknown operation"},
-		{[]Op{{Kind: Get, Key: k, If: Condition{Test: IfBefore + 1}}}, "or condition"},
+		{[]Op{{Kind: Get, Key: k, If: Condition{Test: IfSurelyBefore + 1}}}, "or condition"},
 		{[]Op{{Kind: Get}}, "key is empty"},
 		{[]Op{{Kind: Get, Key: make([]byte, MaxKeySize+1)}}, "key has 1025 bytes"},
 		{[]Op{{Kind: Put, Key: k, Until: -1}}, "a time of expiry"},

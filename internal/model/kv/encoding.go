@@ -75,7 +75,7 @@ func ReadCommandInto(r *codec.Reader, spare []Op) Command {
 	if flags&commandHasTimeout != 0 {
 		c.Timeout = time.Duration(r.Int())
 	}
-	if n := int(r.UintUpTo(MaxOps)); spare != nil && n <= len(spare) {
+	if n := int(r.UintUpTo(uint64(c.maxOps()))); spare != nil && n <= len(spare) {
 		c.Ops = spare[:n:n]
 		clear(c.Ops)
 	} else {
@@ -260,7 +260,7 @@ func ReadResultInto(r *codec.Reader, spare []Item) Result {
 		Serving:        flags&resultServing != 0,
 	}
 	if flags&resultHasFailedOp != 0 {
-		res.FailedOp = int(r.UintUpTo(MaxOps))
+		res.FailedOp = int(r.UintUpTo(MaxInventoryOps))
 	}
 	if flags&resultHasNow != 0 {
 		res.Now = Timestamp(r.Int())

@@ -1,7 +1,7 @@
 // Package release numbers what nodes store and say to each other, so that a fleet can be upgraded one node at a time.
 //
 // A build reads every format up to Newest, and writes only those that the fleet has activated. Package upgrade decides
-// when that may happen. docs/formats.md has the rules for a change of format.
+// when that may happen. docs/reference/formats.md has the rules for a change of format.
 package release
 
 import (

@@ -34,7 +34,7 @@ func smallBackup(t *testing.T, table adminapi.TableSpec) (dir string, m *Manifes
 	must(t, Folder(dir).claim(t.Context()))
 	for i, f := range []File{{Last: 7}, {First: 8, Last: math.MaxUint64}} {
 		f.Name, f.Table = fileName(i), table.Name
-		must(t, Folder(dir).write(&f, func(add func([]byte, int) error) error {
+		must(t, Folder(dir).writeRows(&f, func(add func([]byte, int) error) error {
 			must(t, add(eval.AppendBackedUp(nil, eval.Keyed{Key: fmt.Append(nil, "a", i)}), 1))
 			return add(eval.AppendBackedUp(nil, eval.Keyed{Key: fmt.Append(nil, "b", i), Row: eval.Row{Value: []byte("v")}}), 1)
 		}))
@@ -92,8 +92,8 @@ func TestAManifestMustCoverItsTablesAndStayInItsFolder(t *testing.T) {
 
 func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 4, "sha256": ["anything"]}`), 0o600))
-	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 4") {
+	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 5, "sha256": ["anything"]}`), 0o600))
+	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -90,6 +90,24 @@ func (b *Bucket) saveManifest(ctx context.Context, text []byte) error {
 	return b.failure(b.put(ctx, manifestFile, text, minio.PutObjectOptions{ContentType: "application/json"}))
 }
 
+func (b *Bucket) write(ctx context.Context, name string, contents []byte) error {
+	return b.failure(b.put(ctx, name, contents, minio.PutObjectOptions{}))
+}
+
+func (b *Bucket) within(name string) Store {
+	return &Bucket{s3: b.s3, name: b.name, prefix: b.prefix + name + "/"}
+}
+
+func (b *Bucket) list(ctx context.Context) (names []string, _ error) {
+	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
+		if object.Err != nil {
+			return nil, b.failure(object.Err)
+		}
+		names = append(names, strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix), "/"))
+	}
+	return names, context.Cause(ctx)
+}
+
 func (b *Bucket) remove(ctx context.Context, name string) error {
 	return b.failure(b.s3.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
 }

@@ -16,12 +16,25 @@ import (
 
 const readsAtOnce = 4 // In one cell.
 
-// Create backs up every table into a store that is new or empty. If it fails, it leaves the store empty.
-func Create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, error) {
-	if err := store.claim(ctx); err != nil {
+// Create backs up every table into a store that is new or empty. With o.Incremental, it adds to any backups that the store has.
+// If it fails, it deletes what it has written.
+func Create(ctx context.Context, f Fleet, root Store, o Options) (_ *Manifest, err error) {
+	m, feeds := &Manifest{store: root}, &follower{fleet: f, pacer: o.pacer(), gaps: map[string]error{}, unusable: map[string]bool{}}
+	if o.Incremental {
+		m, feeds.previous, err = claimNextLink(ctx, root)
+	} else {
+		err = root.claim(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
-	m, err := create(ctx, f, store, o)
+	store := m.store
+	feeds.store = store
+	err = create(ctx, f, m, feeds, o)
+	if err == nil && feeds.previous != nil && (m.Cut <= feeds.previous.Cut || !m.Time().After(feeds.previous.Time())) {
+		err = adminapi.Errorf(adminapi.Refused, CodeCutLost, "the fleet's clocks are behind the last backup, of %s", timeText(feeds.previous.Time())).
+			Advise("Wait, or back up into a new folder.")
+	}
 	if err == nil {
 		err = m.save(ctx, store)
 	}
@@ -32,54 +45,67 @@ func Create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if o.Incremental {
+		feeds.explain(m, o.Notice)
+	}
+	if m.number > 0 {
+		if err := root.write(ctx, latestFile, fmt.Appendln(nil, m.number)); err != nil {
+			o.Notice(fmt.Sprintf("The backup is whole, but if it were lost that would not show: %v.", err))
+		}
+	}
 	if _, err := call(ctx, f, MethodEnd, Named{m.ID}); err != nil {
 		o.Notice("The backup is whole, but the event log may show only that it began.")
 	}
 	return m, nil
 }
 
-func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, error) {
+func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Options) error {
 	c := &cut{fleet: f, backup: rand.Uint64()}
-	m := &Manifest{ID: fmt.Sprintf("%016x", c.backup)}
+	m.ID = fmt.Sprintf("%016x", c.backup)
 	layout, err := call(ctx, f, MethodLayout, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(layout.Parts) == 0 {
-		return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the fleet has no table yet")
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the fleet has no table yet")
 	}
 	if layout.Restoring != "" {
 		o.Notice(fmt.Sprintf("The restore of backup %s has not finished, so its tables may lack keys.", layout.Restoring))
 	}
 	if _, err := call(ctx, f, MethodBegin, Named{m.ID}); err != nil {
-		return nil, err
+		return err
 	}
 	defer c.release(ctx)
-	for first := layout; ; { // Each round needs a change of tables or another move.
+	for first := layout; ; { // Each round needs a change of tables, a gap or another move.
 		c.parts = layout.Parts
-		if err = c.take(ctx); err == nil {
+		if err = feeds.begin(ctx, layout); err == nil {
+			err = c.take(ctx)
+		}
+		if err == nil {
 			r := reader{
-				cut: c, storedTables: len(storedTables(layout.Tables)),
+				cut: c, feeds: feeds, storedTables: len(storedTables(layout.Tables)),
 				pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts)),
 			}
-			m.Files, err = r.readAll(ctx, store)
+			m.Files, err = r.readAll(ctx, m.store)
 			m.hasOwnIDs = r.hasOwnIDs.Load()
 		}
-		if !errors.Is(err, errOtherTables) && !hasCode(err, CodeCutLost) {
+		if !errors.Is(err, errOtherTables) && !errors.Is(err, errGap) && !hasCode(err, CodeCutLost) {
+			m.Feeds, m.Undone = feeds.feeds, feeds.undone()
 			m.Cut, m.Tables, m.NewestID = c.at, c.tables, c.newestID
 			if c.ahead > kv.TimeTolerance {
 				m.Date = c.at.Add(-c.ahead)
 			}
-			return m, err
+			return err
 		}
 		later, failure := call(ctx, f, MethodLayout, nil)
 		switch {
 		case failure != nil:
-			return nil, failure
+			return failure
 		case later.changedSince(first.Parts, Part.lostWritesSince):
-			return nil, errWritesLost
+			return errWritesLost
 		case !later.hasTablesOf(layout.Parts):
 			o.Notice("A table has been dropped, so the backup is starting again without it.")
+		case errors.Is(err, errGap):
 		case errors.Is(err, errOtherTables):
 			o.Notice("A table has just been created, so the backup is taking a later cut.")
 		case later.changedSince(layout.Parts, Part.movedSince):
@@ -87,11 +113,11 @@ func create(ctx context.Context, f Fleet, store Store, o Options) (*Manifest, er
 		case !later.hasHomes(layout.Parts):
 			o.Notice("A table has been dropped and created again, so the backup is starting again with the new one.")
 		default:
-			return nil, err
+			return err
 		}
 		for i := range layout.Parts {
-			if err := store.remove(ctx, fileName(i)); err != nil {
-				return nil, err
+			if err := m.store.remove(ctx, fileName(i)); err != nil {
+				return err
 			}
 		}
 		layout = later
@@ -105,6 +131,7 @@ var errWritesLost = adminapi.Errorf(adminapi.Refused, CodeCutLost, "a span has b
 // A reader copies the rows of a cut into files, one for each part.
 type reader struct {
 	*cut
+	feeds        *follower
 	storedTables int
 	pacer        *pacer
 	meter        *meter
@@ -132,6 +159,9 @@ func (r *reader) readAll(ctx context.Context, store Store) ([]File, error) {
 	if err := r.checkTables(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.feeds.readUpTo(ctx, r.at); err != nil {
+		return nil, err
+	}
 	files := make([]File, len(r.parts))
 	r.left = map[string]*atomic.Int32{}
 	for i, p := range r.parts {
@@ -151,7 +181,9 @@ func (r *reader) eachPart(ctx context.Context, atOnce int, read func(ctx context
 	return inEachCell(ctx, r.parts, atOnce, func(ctx context.Context, i int) error {
 		defer r.done[i].Store(true)
 		defer r.left[r.parts[i].Cell].Add(-1)
-		return read(ctx, i, &Cursor{Backup: r.backup, At: r.at, Part: r.parts[i], First: r.parts[i].Bounds.First})
+		feed := feedOf(r.feeds.feeds, r.parts[i].Table)
+		onlyIDs := feed != nil && feed.Continues
+		return read(ctx, i, &Cursor{Backup: r.backup, At: r.at, Part: r.parts[i], First: r.parts[i].Bounds.First, InOwnIDs: onlyIDs})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -50,7 +51,7 @@ func (c *cut) take(ctx context.Context) (err error) {
 		// A range whose clock is far behind is raised, or the backup would wait for it as long.
 		highest := slices.MaxFunc(latest, func(a, b eval.Report) int { return cmp.Compare(a.Clock, b.Clock) })
 		c.ahead = highest.Lead
-		c.at = max(c.at+1, highest.Clock.Add(lead+min(2*time.Since(began), 4*lead)))
+		c.at = changefeed.EndOfGrain(max(c.at+1, highest.Clock.Add(lead+min(2*time.Since(began), 4*lead))))
 		if err = c.mark(ctx, c.parts, highest.Clock); !hasCode(err, CodeCutLost) {
 			return err
 		}
@@ -155,17 +156,23 @@ func walk(ctx context.Context, f Fleet, p Part, s eval.Step, heard func(eval.Rep
 
 // insist repeats a step until it has a verdict, or the part turns out to have a new home.
 func insist(ctx context.Context, f Fleet, p Part, s eval.Step) (reply StepReply, err error) {
-	checked := time.Now()
-	err = persist(ctx, f, p, func(attempt context.Context) error {
-		if time.Since(checked) > suspectMoveAfter {
-			if checked = time.Now(); hasMoved(attempt, f, p) {
-				return errCutLost(p)
-			}
-		}
-		reply, err = step(attempt, f, p, s, nil)
+	err = insistAt(ctx, f, p, func(ctx context.Context) error {
+		reply, err = step(ctx, f, p, s, nil)
 		return err
 	})
 	return reply, err
+}
+
+func insistAt(ctx context.Context, f Fleet, p Part, attempt func(context.Context) error) error {
+	checked := time.Now()
+	return persist(ctx, f, p, func(ctx context.Context) error {
+		if time.Since(checked) > suspectMoveAfter {
+			if checked = time.Now(); hasMoved(ctx, f, p) {
+				return errCutLost(p)
+			}
+		}
+		return attempt(ctx)
+	})
 }
 
 // suspectMoveAfter is longer than an election, or than most cuts take to arrive.

@@ -166,7 +166,7 @@ func TestARepeatedRestoreLoadsAgainWhatItsHomeHasLost(t *testing.T) {
 		oneBlock = eval.AppendBackedUp(oneBlock, eval.Keyed{Key: []byte(key)})
 	}
 	file := File{Name: fileName(0), Table: "t", Last: math.MaxUint64}
-	must(t, Folder(dir).write(&file, func(add func([]byte, int) error) error { return add(oneBlock, len(keys)) }))
+	must(t, Folder(dir).writeRows(&file, func(add func([]byte, int) error) error { return add(oneBlock, len(keys)) }))
 	m.Files = []File{file}
 	must(t, m.save(t.Context(), Folder(dir)))
 	bubble.Test(t, func(t *testing.T) {

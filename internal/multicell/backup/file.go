@@ -13,7 +13,6 @@ import (
 	"hash"
 	"io"
 	"io/fs"
-	"runtime"
 
 	"github.com/golang/snappy"
 
@@ -128,9 +127,10 @@ func (b block) keys() (n int) {
 
 // read passes each block to take, and fails if the file is not as the manifest says.
 func (f *File) read(ctx context.Context, store Store, take func(block) error) error {
+	where := store.String() + "/" + f.Name
 	file, err := store.open(ctx, f.Name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s is missing", f.Name)
+		return adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s is missing", where)
 	} else if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (f *File) read(ctx context.Context, store Store, take func(block) error) er
 		} else if hasCode(err, CodeStorage) {
 			return err
 		} else if err != nil {
-			return damaged(f.Name, "at byte %d: %v", size, err)
+			return damaged(where, "at byte %d: %v", size, err)
 		}
 		if err := take(b); err != nil {
 			return err
@@ -153,7 +153,7 @@ func (f *File) read(ctx context.Context, store Store, take func(block) error) er
 		rows, size = rows+int64(b.keys()), size+int64(b.size)
 	}
 	if rows != f.Rows || size != f.Size || hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {
-		return damaged(f.Name, "its checksum does not match; it has %d keys in %d bytes, and should have %d in %d", rows, size, f.Rows, f.Size)
+		return damaged(where, "its checksum does not match; it has %d keys in %d bytes, and should have %d in %d", rows, size, f.Rows, f.Size)
 	}
 	return nil
 }
@@ -182,28 +182,4 @@ func readBlock(in io.Reader) (b block, err error) {
 	}
 	b.size, b.encoded = blockHeader+len(body), len(encoded)
 	return b, err
-}
-
-// Verify reads all of a backup, and returns its manifest if it is whole. It needs no fleet.
-func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
-	m, err := loadManifest(ctx, store)
-	if err == nil {
-		err = m.narrow(o)
-	}
-	if err != nil {
-		return nil, err
-	}
-	_, size := m.Totals()
-	meter := o.meter("verifying")
-	err = each(ctx, len(m.Files), min(runtime.GOMAXPROCS(0), 8), func(ctx context.Context, i int) error {
-		return m.Files[i].read(ctx, store, func(b block) error {
-			meter.add(float64(b.size)/float64(size), b.keys(), b.encoded)
-			return context.Cause(ctx)
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	meter.finish()
-	return m, nil
 }

@@ -3,7 +3,7 @@
 // A backup names a moment just ahead, the cut, and gives it to every range. From then
 // on each range keeps aside the rows that later writes replace (see eval.Cut), so they
 // can all be read as of that moment, slowly, and from whichever node leads. Nothing
-// is paused. docs/backup.md says what the cut promises and assumes.
+// is paused. docs/operations/backup.md says what the cut promises and assumes.
 //
 // This package runs in the command line. It reaches ranges through any one node, except that
 // many nodes upload to a bucket.
@@ -28,8 +28,8 @@ type Fleet = adminapi.Caller
 
 // The methods of the admin protocol that are for this package.
 var (
-	MethodLayout         = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
-	MethodStep           = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
+	MethodLayout         = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedBackup).Internal()
+	MethodStep           = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedBackup).Internal()
 	MethodBeginRestore   = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
 	MethodClaim          = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
 	MethodBeginLoading   = adminapi.Declare[Claim, adminapi.None]("restore-load", adminapi.NeedAdmin).Internal()
@@ -37,8 +37,8 @@ var (
 	MethodAbandonRestore = adminapi.Declare[Named, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
 
 	// These two only tell the event log. The second is called once the backup is whole.
-	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedAdmin).Internal().Begins("backup create")
-	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedAdmin).Internal().Logged("backup created")
+	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedBackup).Internal().Begins("backup create")
+	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedBackup).Internal().Logged("backup created")
 )
 
 // A Layout says where a fleet's keys are served.
@@ -87,6 +87,11 @@ type StepRequest struct {
 	Rows []byte    `json:"rows,omitempty"`
 }
 
+// Restores reports whether the step is any but a backup's, and so may change keys or request IDs.
+func (r StepRequest) Restores() bool {
+	return !slices.Contains([]eval.Verb{eval.Look, eval.Mark, eval.Await, eval.Read, eval.Release}, r.Step.Verb)
+}
+
 // MaxStepSize bounds the JSON of a StepRequest.
 const MaxStepSize = 2 * maxBlock
 
@@ -125,6 +130,9 @@ const (
 	CodePolicy        = "policy_does_not_fit"
 	CodeRestoring     = "restore_unfinished"
 	CodeOvertaken     = "restore_overtaken"
+	CodeNotCovered    = "time_not_covered"
+
+	codeNotFound = "not_found"
 )
 
 const (

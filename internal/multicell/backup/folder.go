@@ -29,6 +29,15 @@ type Store interface {
 	// saveManifest makes the backup whole, and durable.
 	saveManifest(context.Context, []byte) error
 
+	// write stores a small file whole, in place of any other with its name.
+	write(ctx context.Context, name string, contents []byte) error
+
+	// within returns the store in a folder of this one, which need not exist.
+	within(name string) Store
+
+	// list returns the names of the store's own files and folders, if it exists.
+	list(context.Context) ([]string, error)
+
 	// remove deletes a file, if it exists.
 	remove(ctx context.Context, name string) error
 
@@ -82,12 +91,12 @@ func syncName(dir string) error {
 }
 
 func errInUse(s Store) error {
-	return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", s).Advise("Give each backup a folder of its own.")
+	return adminapi.Errorf(adminapi.Invalid, CodeFolderInUse, "%s is not empty", s).Advise("Give each backup a folder of its own, or add to the one there with --incremental.")
 }
 
 func (d Folder) fill(ctx context.Context, r *reader, files []File) error {
 	return r.eachPart(ctx, readsAtOnce, func(ctx context.Context, i int, c *Cursor) error {
-		return d.write(&files[i], func(add func([]byte, int) error) error {
+		return d.writeRows(&files[i], func(add func([]byte, int) error) error {
 			for !c.Done {
 				before := c.Part
 				page, err := c.next(ctx, r.fleet, r.pacer, time.Now())
@@ -104,8 +113,8 @@ func (d Folder) fill(ctx context.Context, r *reader, files []File) error {
 	})
 }
 
-// write creates a file from the pages that fill adds.
-func (d Folder) write(f *File, fill func(add func(rows []byte, n int) error) error) error {
+// writeRows creates a file from the pages that fill adds.
+func (d Folder) writeRows(f *File, fill func(add func(rows []byte, n int) error) error) error {
 	file, err := os.OpenFile(d.path(f.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -127,6 +136,32 @@ func (d Folder) saveManifest(_ context.Context, text []byte) error {
 		return err
 	}
 	return errors.Join(os.Rename(draft, d.path(manifestFile)), syncPath(string(d)))
+}
+
+func (d Folder) write(_ context.Context, name string, contents []byte) error {
+	folder := filepath.Dir(d.path(name))
+	draft, err := os.CreateTemp(folder, "draft-")
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(contents)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return errors.Join(os.Rename(draft.Name(), d.path(name)), syncPath(folder))
+}
+
+func (d Folder) within(name string) Store { return Folder(d.path(name)) }
+
+func (d Folder) list(context.Context) (names []string, _ error) {
+	entries, err := os.ReadDir(string(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
 }
 
 func syncPath(path string) error {

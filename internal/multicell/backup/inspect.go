@@ -22,20 +22,24 @@ func (m *Manifest) ReadRows(ctx context.Context, store Store, table string, take
 		if i < 0 || f.Table != m.Tables[i].StoredIn() {
 			continue
 		}
-		err := f.read(ctx, store, func(b block) error {
-			for _, row := range b.rows {
-				if name, key := sharedtable.Unwrap(f.Table, row.Key); name == table {
-					row.Key = key
-					take(row)
-				}
-			}
-			return nil
-		})
-		if err != nil {
+		if err := f.read(ctx, store, rowsOf(f.Table, table, take)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// rowsOf returns what passes one table's rows to take, from the blocks of the table that stores it.
+func rowsOf(storedTable, table string, take func(Row)) func(block) error {
+	return func(b block) error {
+		for _, row := range b.rows {
+			if name, key := sharedtable.Unwrap(storedTable, row.Key); name == table {
+				row.Key = key
+				take(row)
+			}
+		}
+		return nil
+	}
 }
 
 // Reads reports whether the step asks a range for rows.

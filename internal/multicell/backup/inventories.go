@@ -41,7 +41,7 @@ func (r *Restore) planInventory(carts adminapi.TableSpec) error {
 	cells := existing.RestoredCells.AddTo(r.layout.Cells)
 	if existing.Shards != carts.Shards || len(carts.RestoredCells.AddTo(cells)) > len(cells) {
 		return adminapi.Errorf(adminapi.Refused, CodePolicy, "inventory %s exists, and its shards are not the backup's", inventoryOf(carts).Name).
-			Advise("Restore into a fleet that lacks it.")
+			Advise("Restore into a fleet that lacks it, or under another name with --inventory and --as.")
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func trialOf(specs []adminapi.TableSpec) (req adminapi.CheckTablesRequest) {
 
 func (r *Restore) eachInventory(ctx context.Context, f func(Inventories, context.Context, string) error) error {
 	for _, spec := range adminapi.InventoriesOf(r.Manifest.Tables) {
-		if err := f(r.options.Inventories, ctx, spec.Name); err != nil {
+		if err := f(r.options.Inventories, ctx, r.options.nameOf(spec.Name)); err != nil {
 			return err
 		}
 	}

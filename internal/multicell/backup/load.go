@@ -33,7 +33,7 @@ const (
 
 // A loading is one file, and where its rows have been stored.
 type loading struct {
-	File
+	source
 	homes  []Part                // Each begins at the first row that went there.
 	fences map[string]eval.Fence // Of the range that it is filling in each stored table.
 
@@ -66,8 +66,8 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		return err
 	}
 	var files []*loading
-	for _, f := range r.Manifest.Files {
-		files = append(files, &loading{File: f})
+	for _, s := range r.moment.sources {
+		files = append(files, &loading{source: s})
 	}
 	for due := files; ; {
 		told, err := r.forgetDatedIDs(ctx)
@@ -113,7 +113,7 @@ func (r *Restore) forgetDatedIDs(ctx context.Context) ([]Part, error) {
 	parts := r.destinations.partsIn(r.layout)
 	homes := make([]loading, len(parts))
 	forget := eval.Step{Verb: eval.Forget, At: cmp.Or(r.Manifest.NewestID, r.Manifest.Cut)}
-	if r.options.nameOf(r.options.Table) != r.options.Table {
+	if r.options.nameOf(r.options.only()) != r.options.only() {
 		forget.At = 0 // No retry goes to the new name, and its group may be in use.
 	}
 	err := inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
@@ -142,14 +142,14 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 	}
 	err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
 		f := files[i]
-		*f = loading{File: f.File, fences: map[string]eval.Fence{}, samples: map[string][]eval.Keyed{}}
-		return f.read(ctx, r.store, func(b block) error {
+		*f = loading{source: f.source, fences: map[string]eval.Fence{}, samples: map[string][]eval.Keyed{}}
+		return f.read(ctx, func(b block) error {
 			for table, rows := range r.destinations.sort(f.Table, b.rows) {
 				if err := r.load(ctx, f, table, rows, pacer); err != nil {
 					return err
 				}
 			}
-			meter.add(float64(b.size)/float64(size), b.keys(), b.encoded)
+			meter.add(float64(b.size)/float64(max(1, size)), b.keys(), b.encoded)
 			return nil
 		})
 	})

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -20,9 +21,10 @@ import (
 
 const (
 	// A format stands for the whole folder.
-	plainFormat      = 1
-	formatWithGroups = 2
-	formatWithOwnIDs = 3
+	plainFormat       = 1
+	formatWithGroups  = 2
+	formatWithOwnIDs  = 3
+	formatOfIncrement = 4
 
 	manifestFile = "manifest.json"
 	rowsFolder   = "rows"
@@ -42,16 +44,69 @@ type Manifest struct {
 	// Date is when the ranges passed the Cut, if their clocks were far ahead. A range's clock never goes back, though its cell's time may.
 	Date kv.Timestamp `json:"date,omitempty"`
 
+	Previous *Link  `json:"previous,omitempty"` // The backup that this one adds to.
+	Feeds    []Feed `json:"feeds,omitempty"`
+
+	// Undone lists the stored tables whose previous copy holds writes that a failover then dropped.
+	Undone []string `json:"undone,omitempty"`
+
+	store    Store
+	number   int // See Link.
+	firstCut time.Time
+
 	hasOwnIDs bool // Known only while the backup is made.
+}
+
+// continues reports whether the backup has only the changes and the own IDs of a stored table.
+func (m *Manifest) continues(table string) bool {
+	feed := feedOf(m.Feeds, table)
+	return feed != nil && feed.Continues
+}
+
+func (m *Manifest) changeFiles(table string) []ChangeFile {
+	if feed := feedOf(m.Feeds, table); feed != nil {
+		return feed.Files
+	}
+	return nil
+}
+
+// IsIncrement reports whether the backup lacks the rows of any table.
+func (m *Manifest) IsIncrement() bool {
+	return slices.ContainsFunc(m.Feeds, func(f Feed) bool { return f.Continues })
+}
+
+// InFull returns the tables whose rows the backup has.
+func (m *Manifest) InFull() (tables []string) {
+	for _, spec := range m.Tables {
+		if !m.continues(spec.StoredIn()) {
+			tables = append(tables, spec.Name)
+		}
+	}
+	return tables
+}
+
+// Changes counts the changes that the backup has.
+func (m *Manifest) Changes() (changes int64) {
+	for _, feed := range m.Feeds {
+		for _, f := range feed.Files {
+			changes += f.Changes
+		}
+	}
+	return changes
 }
 
 // Time returns the cut, as the fleet's clocks had it.
 func (m *Manifest) Time() time.Time { return time.UnixMicro(int64(cmp.Or(m.Date, m.Cut))).UTC() }
 
-// Totals returns the keys, and the bytes that their files take.
+// Totals returns the keys, and the bytes that the files take.
 func (m *Manifest) Totals() (rows, size int64) {
 	for _, f := range m.Files {
 		rows, size = rows+f.Rows, size+f.Size
+	}
+	for _, feed := range m.Feeds {
+		for _, f := range feed.Files {
+			size += f.Size
+		}
 	}
 	return rows, size
 }
@@ -71,7 +126,7 @@ func readManifest(ctx context.Context, store Store) ([]byte, error) {
 	if err := store.check(ctx); hasCode(err, CodeStorage) {
 		return nil, err
 	} else if err != nil {
-		return nil, adminapi.Errorf(adminapi.NotFound, "not_found", "there is no backup: %v", err)
+		return nil, adminapi.Errorf(adminapi.NotFound, codeNotFound, "there is no backup: %v", err)
 	}
 	text, err := readFile(ctx, store, manifestFile)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -95,15 +150,15 @@ func loadManifest(ctx context.Context, store Store) (*Manifest, error) {
 		return nil, err
 	}
 	var e envelope
-	m := new(Manifest)
+	m, where := new(Manifest), store.String()+"/"+manifestFile
 	switch err := json.Unmarshal(text, &e); {
-	case e.Format < 0 || e.Format > formatWithOwnIDs:
-		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatWithOwnIDs).
+	case e.Format < 0 || e.Format > formatOfIncrement:
+		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatOfIncrement).
 			Advise("Use the version of cellstone that made it.")
 	case err != nil || e.Format == 0 || e.SHA256 != fmt.Sprintf("%x", sha256.Sum256(e.Content)) || json.Unmarshal(e.Content, m) != nil:
-		return nil, damaged(manifestFile, "its checksum does not match")
-	case !m.coversItsTables():
-		return nil, damaged(manifestFile, "its files do not cover its tables")
+		return nil, damaged(where, "its checksum does not match")
+	case !m.coversItsTables() || !m.namesOwnChangeFiles():
+		return nil, damaged(where, "its files do not cover its tables")
 	}
 	return m, nil
 }
@@ -119,6 +174,9 @@ func storedTables(tables []adminapi.TableSpec) map[string]bool {
 
 // format returns the earliest format that can hold the backup.
 func (m *Manifest) format() int {
+	if m.Previous != nil {
+		return formatOfIncrement
+	}
 	if m.hasOwnIDs {
 		return formatWithOwnIDs
 	}
@@ -148,6 +206,11 @@ func (m *Manifest) coversItsTables() bool {
 		}
 	}
 	return i == len(m.Files)
+}
+
+func (m *Manifest) namesOwnChangeFiles() bool {
+	isForeign := func(f ChangeFile) bool { return f.Dropped == nil && path.Dir(f.Name) != rowsFolder }
+	return !slices.ContainsFunc(m.Feeds, func(feed Feed) bool { return slices.ContainsFunc(feed.Files, isForeign) })
 }
 
 func damaged(name, format string, args ...any) error {

@@ -20,8 +20,12 @@ type Options struct {
 
 	Rate bytesize.Size // Zero for DefaultRate.
 
-	// Table, if set, is the only one to verify or restore. As, if set too, is its new name.
-	Table, As string
+	Incremental bool // See Create.
+
+	// Table or Inventory, if one is set, is all that is restored. As, if set too, is its new name.
+	Table, Inventory, As string
+
+	At time.Time // The moment to restore, or zero for the last cut.
 
 	// Neither may be nil, and both are called from one goroutine at a time.
 	Progress func(Progress) // About once a second, and at the end of each stage.

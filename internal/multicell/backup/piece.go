@@ -21,7 +21,7 @@ import (
 // This file is the part of a backup that runs in a node.
 
 // MethodUploadPiece asks a node for UploadPiece. It is not logged, because its URL is a secret.
-var MethodUploadPiece = adminapi.Declare[PieceRequest, Piece]("backup-upload", adminapi.NeedAdmin).Internal()
+var MethodUploadPiece = adminapi.Declare[PieceRequest, Piece]("backup-upload", adminapi.NeedBackup).Internal()
 
 // A PieceRequest asks a node to read on from a cursor, and to upload those blocks.
 type PieceRequest struct {

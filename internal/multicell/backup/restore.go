@@ -25,7 +25,7 @@ type Restore struct {
 	Kept int64
 
 	fleet   Fleet
-	store   Store
+	moment  *Moment
 	options Options
 	claim   Claim
 
@@ -38,11 +38,19 @@ type Restore struct {
 	learned time.Time
 }
 
-// Plan verifies a backup, and checks that a fleet can take it. It changes nothing.
+// Plan verifies a backup, and checks that a fleet can take it. It changes nothing. Close the Restore afterwards.
 func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err error) {
-	r := &Restore{fleet: f, store: store, options: o}
-	if r.Manifest, err = Verify(ctx, store, o); err != nil {
+	r := &Restore{fleet: f, options: o}
+	if r.moment, err = OpenMoment(ctx, store, o); err != nil {
 		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			r.Close()
+		}
+	}()
+	if r.Manifest = r.moment.Manifest; o.Table != "" && r.moment.chain[r.moment.final].hasInventory(o.Table) {
+		o.Notice(fmt.Sprintf("This restores the table %s. For the inventory of that name, give --inventory.", o.Table))
 	}
 	if r.layout, err = call(ctx, f, MethodLayout, nil); err != nil {
 		return nil, err
@@ -54,7 +62,7 @@ func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err
 	case r.name():
 		r.Resumes = true
 	default:
-		err = ErrRestoring(r.layout.Restoring)
+		err = r.errOtherRestore()
 	}
 	for i := 0; i < len(r.Manifest.Tables) && err == nil; i++ {
 		err = r.planTable(r.Manifest.Tables[i])
@@ -66,9 +74,23 @@ func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err
 	return r, err
 }
 
+// Close frees the restore's temporary files.
+func (r *Restore) Close() { r.moment.Close() }
+
 // ErrRestoring refuses to mix one backup with part of another.
 func ErrRestoring(other string) error {
-	return adminapi.Errorf(adminapi.Refused, CodeRestoring, "the restore of another backup, %s, has not finished", other).Advise("Finish that one, or run `cellstone backup abandon`.")
+	return adminapi.Errorf(adminapi.Refused, CodeRestoring, "the restore of another backup, %s, has not finished", other).Advise("Finish that one, with --at if it names a time, or run `cellstone backup abandon`.")
+}
+
+// errOtherRestore tells how to finish a restore of the same chain, which may have grown since.
+func (r *Restore) errOtherRestore() error {
+	other := r.layout.Restoring
+	for _, link := range r.moment.chain {
+		if rest, ok := strings.CutPrefix(other, link.ID); ok && link.ID != r.Manifest.ID && !strings.HasPrefix(rest, " at ") {
+			other = link.ID + " at " + timeText(link.Time()) + rest
+		}
+	}
+	return ErrRestoring(other)
 }
 
 // ErrOvertaken refuses a Claim whose checks are out of date.
@@ -101,7 +123,7 @@ func (r *Restore) checkPart(ctx context.Context, p Part, tables []string) error 
 	}
 	return r.pageThrough(ctx, p, look, func(_ Part, report eval.Report) error {
 		if report.HasRows {
-			return adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "%s already has keys", what).Advise("Restore into a new fleet, or restore one table under a new name with --table and --as.")
+			return adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "%s already has keys", what).Advise("Restore into a new fleet, or restore one --table or --inventory under a new name with --as.")
 		}
 		return nil
 	})
@@ -135,7 +157,7 @@ func indexOf(tables []adminapi.TableSpec, name string) int {
 // planTable fits a table's policy to the fleet. It never lets keys out of their regions unasked.
 func (r *Restore) planTable(spec adminapi.TableSpec) (err error) {
 	if _, part, ofInventory := inventory.SplitTableName(spec.Name); part == inventory.Carts {
-		return r.planInventory(spec)
+		return r.planInventory(spec.Named(r.options.nameOf(spec.Name)))
 	} else if ofInventory {
 		return nil
 	}

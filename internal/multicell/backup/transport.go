@@ -50,7 +50,7 @@ func (t storageTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 // send reads the whole answer, unless that is an object. A download goes on from where it broke.
 func (t storageTransport) send(req *http.Request) (*http.Response, error) {
 	resp, err := t.Transport.RoundTrip(req)
-	if isDownload := req.Method == http.MethodGet && req.URL.RawQuery == ""; err != nil || isDownload {
+	if isDownload := req.Method == http.MethodGet && req.URL.RawQuery == ""; err != nil || isDownload && resp.StatusCode < http.StatusMultipleChoices {
 		return resp, err
 	}
 	defer resp.Body.Close()

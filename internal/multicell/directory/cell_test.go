@@ -198,9 +198,10 @@ func (c *modelCell) backfilled(table keyspace.TableID) bool {
 
 func (c *modelCell) methods() actor.Methods {
 	return actor.Methods{
-		fleet.MethodProbe: actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
-		fleet.MethodPoll:  actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
-		fleet.MethodTell:  actor.Typed(c.tell),
+		fleet.MethodProbe:  actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
+		fleet.MethodAttest: actor.Typed(func(*actor.Task, []fleet.Span) (struct{}, error) { return struct{}{}, nil }),
+		fleet.MethodPoll:   actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
+		fleet.MethodTell:   actor.Typed(c.tell),
 		fleet.MethodTellDelta: actor.Typed(func(t *actor.Task, delta *fleet.Delta) (fleet.Report, error) {
 			if told, ok := c.history.Expand(delta); ok {
 				return c.tell(t, told.Map)

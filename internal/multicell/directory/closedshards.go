@@ -20,8 +20,8 @@ type shardLoss struct {
 
 func lossOf(s fleet.PlacedShard) shardLoss { return shardLoss{s.Name(), s.Span.LossEpoch} }
 
-// forgetUnlessShardsNeed asks the shards that would lose a copy, and then decides.
-func (d *Directory) forgetUnlessShardsNeed(t *actor.Task, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
+// askShards returns the states of those shards that would lose a copy, and that answer.
+func (d *Directory) askShards(t *actor.Task, req adminapi.ForgetRequest) map[shardLoss]adminapi.ShardState {
 	states := map[shardLoss]adminapi.ShardState{}
 	actor.Each(t, shardsThatLoseACopy(d.Map(), req), func(t *actor.Task, s fleet.PlacedShard) {
 		ask := shardkeeper.RequestFor(s)
@@ -29,14 +29,16 @@ func (d *Directory) forgetUnlessShardsNeed(t *actor.Task, req adminapi.ForgetReq
 			states[lossOf(s)] = status.State
 		}
 	})
-	return decide(t, d, func(next *draft, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
-		for _, s := range shardsThatLoseACopy(next.Map, req) {
-			if err := next.checkShardCanSpare(req, s, states[lossOf(s)]); err != nil {
-				return adminapi.Forgotten{}, err
-			}
+	return states
+}
+
+func (d *draft) checkShardsCanSpare(req adminapi.ForgetRequest, states map[shardLoss]adminapi.ShardState) error {
+	for _, s := range shardsThatLoseACopy(d.Map, req) {
+		if err := d.checkShardCanSpare(req, s, states[lossOf(s)]); err != nil {
+			return err
 		}
-		return next.forget(req)
-	}, req)
+	}
+	return nil
 }
 
 // shardsThatLoseACopy returns the shards that may be closed, and of which a request would delete a retired copy, or a log that

@@ -22,6 +22,11 @@ type Pace struct {
 	MoveLag time.Duration // The most lag with which a span is frozen, at first. Default 500ms.
 	Freeze  time.Duration // Before a move that has not drained is called off. Default 2s.
 	Rest    time.Duration // After a setback; it doubles, four times at most. Default 2s.
+
+	// KeepBesideStandby gives spans a keeper in their standby's cell, once a failover has taken the only third one. Writes that
+	// wait are then spared their stream's lag. It is off because it costs a third more writes to disk, and its gain has not been
+	// measured. Turn it on if a run that loses a cell at the peak shows one. See journal/6830-checkout-after-a-failover.md.
+	KeepBesideStandby bool
 }
 
 func (p Pace) withDefaults() Pace {
@@ -29,6 +34,7 @@ func (p Pace) withDefaults() Pace {
 		Backfills: cmp.Or(p.Backfills, 2), Spread: cmp.Or(p.Spread, 6),
 		Settle: cmp.Or(p.Settle, 5*time.Second), Silence: cmp.Or(p.Silence, 15*time.Second),
 		MoveLag: cmp.Or(p.MoveLag, 500*time.Millisecond), Freeze: cmp.Or(p.Freeze, 2*time.Second), Rest: cmp.Or(p.Rest, 2*time.Second),
+		KeepBesideStandby: p.KeepBesideStandby,
 	}
 }
 
@@ -77,6 +83,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 	s.HomeHad, s.StandbyLeaving = d.homeHad(s, old), d.unwanted(s)
 	s.NoteUncompared(d.cells[old.Home.Cell].spans[s.ID].Uncompared)
 	s.Revision = d.nextRevision(s)
+	withdrawWhole(d.Map.Failovers, s, d.wall)
 	d.Map.Spans[i] = s
 	d.touched[s.ID] = true
 	d.changed = true
@@ -86,7 +93,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 // nextRevision returns the revision of a span's next record. One that may be out of date stays in its era, or it would
 // outrank the truth. That includes the fence of a home that has not been heard, because the failover may yet be called
 // off. A later record can replace such a fence only by way of the directory, which then promotes nothing.
-// See journal/2420-an-abandoned-failover-undid-a-move.md.
+// See journal/bugs/2420-an-abandoned-failover-undid-a-move.md.
 func (d *draft) nextRevision(s fleet.Span) fleet.Revision {
 	next := s.Revision + 1
 	fencesUnheardHome := s.Phase == fleet.Fenced && !d.Confirmed[s.Home.Cell]

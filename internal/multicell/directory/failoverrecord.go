@@ -40,6 +40,17 @@ func (d *draft) recordFailover(cellName, orderedBy string, a assessment) fleet.F
 	return f.ID
 }
 
+// withdrawWhole marks those of some failovers that were to be whole, and whose new home for a span has gone without a tail, or
+// has a gap.
+func withdrawWhole(failovers []fleet.Failover, s fleet.Span, now kv.Timestamp) {
+	for _, r := range s.RetiredCopies {
+		i := slices.IndexFunc(failovers, func(f fleet.Failover) bool { return f.ID == r.Failover })
+		if i >= 0 && r.Uncertain && failovers[i].Whole && failovers[i].Withdrawn == 0 {
+			failovers[i].Withdrawn = max(1, now)
+		}
+	}
+}
+
 // reportFailovers adds up the failovers that a command reports for a cell.
 func reportFailovers(m *fleet.Map, cellName string) adminapi.Failover {
 	report := adminapi.Failover{Cell: cellName, Records: DescribeFailovers(m.FailoversToReport(cellName))}
@@ -59,7 +70,7 @@ func DescribeFailovers(failovers []fleet.Failover) (records []adminapi.FailoverR
 	for _, f := range failovers {
 		record := adminapi.FailoverRecord{
 			ID: fmt.Sprintf("%016x", uint64(f.ID)), Cell: f.Cell, Time: timeOf(f.Time), Spans: f.Spans,
-			Streams: []adminapi.StreamStatus{}, OrderedBy: f.OrderedBy, Whole: f.Whole,
+			Streams: []adminapi.StreamStatus{}, OrderedBy: f.OrderedBy, Whole: f.Whole && f.Withdrawn == 0,
 		}
 		for _, s := range f.Streams {
 			record.Streams = append(record.Streams, adminapi.StreamStatus{
@@ -73,10 +84,10 @@ func DescribeFailovers(failovers []fleet.Failover) (records []adminapi.FailoverR
 	return records
 }
 
-// FailoverEvents returns an event for each failover in a map. Every node derives the same events, with the
-// same IDs, so the event log has each once, and does not depend on the node that took the command.
+// FailoverEvents returns an event for each failover in a map, and another if it has ceased to be whole. Every node derives the
+// same events, with the same IDs, so the event log has each once, and does not depend on the node that took the command.
 func FailoverEvents(m *fleet.Map) (events []adminapi.Event) {
-	for _, record := range DescribeFailovers(m.Failovers) {
+	for i, record := range DescribeFailovers(m.Failovers) {
 		details := []string{fmt.Sprintf("spans=%d possible_loss=%s", record.Spans, describeLoss(record.Loss))}
 		if record.OrderedBy != "" {
 			details = append(details, "standing_order_of="+record.OrderedBy)
@@ -84,11 +95,17 @@ func FailoverEvents(m *fleet.Map) (events []adminapi.Event) {
 		for _, s := range record.Streams {
 			details = append(details, fmt.Sprintf("cut_off[%s]=%s", s.Standby, s.CutOff.Format(time.RFC3339Nano)))
 		}
-		events = append(events, adminapi.Event{
+		f, promoted := m.Failovers[i], record
+		promoted.Whole = f.Whole
+		event := adminapi.Event{
 			ID: "failover-" + record.ID, Time: record.Time, Actor: "(directory)", Node: fleet.DirectoryCell,
 			Action: "cell failover", Subject: record.Cell, Detail: strings.Join(details, " "),
-			Outcome: adminapi.OutcomePromoted, Failover: &record,
-		})
+			Outcome: adminapi.OutcomePromoted, Failover: &promoted,
+		}
+		if events = append(events, event); f.Withdrawn != 0 {
+			event.ID, event.Time, event.Outcome, event.Failover = event.ID+"-not-whole", timeOf(f.Withdrawn), adminapi.OutcomeNotWhole, &record
+			events = append(events, event)
+		}
 	}
 	return events
 }

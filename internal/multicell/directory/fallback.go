@@ -9,7 +9,7 @@ import (
 
 // A span that has lost its standby may still keep that copy; see fleet.RetiredCopy.Fallback. If the home is lost before the
 // span has another standby, a failover promotes the fallback. No stream measures such a copy, so the loss is unknown.
-// See journal/5500-a-kept-standby-could-not-be-promoted.md.
+// See journal/bugs/5500-a-kept-standby-could-not-be-promoted.md.
 
 // withFallback returns a span whose newest retired copy is its only fallback.
 func withFallback(s fleet.Span) fleet.Span {

@@ -118,9 +118,22 @@ func TestAnOldHomeIsNotForgottenByItsCutOnceItsSuccessorHasGoneBack(t *testing.T
 		v.observe(fleet.Report{RenewRequest: fleet.RenewRequest{Cell: "west-1"}, Spans: []fleet.SpanReport{{Span: s.ID, Enacted: true, BelowMark: wentBack}}})
 		d := newDraft(ledger{Map: &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{s}}}, v, Pace{Silence: time.Second, Rest: time.Second}, nil)
 		d.allCellsInOrder = true
-		_, err := d.forget(adminapi.ForgetRequest{Cell: "east-1", RetiredCopies: []adminapi.RetiredCopy{adminapi.NameRetiredCopy(s, old)}})
+		_, err := d.forget(adminapi.ForgetRequest{Cell: "east-1", RetiredCopies: []adminapi.RetiredCopy{adminapi.NameRetiredCopy(s, old)}}, attestations{s.ID: s.Revision})
 		if kept := len(d.Map.Spans[0].RetiredCopies) > 0; kept != wentBack || (err != nil) != wentBack {
 			t.Errorf("the home went back: %v, and the old one is kept: %v, %v", wentBack, kept, err)
 		}
+	}
+}
+
+// Such a list comes from a comparison with the home, whose disks were then put back.
+func TestAListFromBeforeAHomeWentBackAgainFreesNothing(t *testing.T) {
+	standby, log := fleet.RetiredCopy{Epoch: 1, CutKnown: true, Ahead: true}, fleet.RetiredLog{Epoch: 1}
+	before, after := fleet.Span{Epoch: 2, WentBackIn: 2}, fleet.Span{Epoch: 3, WentBackIn: 3}
+	req := adminapi.ForgetRequest{RetiredCopies: []adminapi.RetiredCopy{adminapi.NameRetiredCopy(before, standby), adminapi.NameRetiredLog(before, log)}}
+	if !forgottenBy(req, before)(standby) || !logForgottenBy(req, before)(log) {
+		t.Error("a list does not cover what it was made from")
+	}
+	if forgottenBy(req, after)(standby) || logForgottenBy(req, after)(log) {
+		t.Error("a list covers a copy of which the home has since lost more")
 	}
 }

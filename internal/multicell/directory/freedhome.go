@@ -13,7 +13,7 @@ import (
 // then set aside as a stray, and the earlier one has nothing to serve. An empty copy would deny that the keys exist, so
 // the stray becomes the home again. Nothing is lost by that, because a copy with no ranges has acknowledged nothing.
 //
-// It takes two records, like a move. The first freezes the span. See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
+// It takes two records, like a move. The first freezes the span. See journal/bugs/2421-a-span-that-is-given-back-to-a-freed-copy.md.
 
 // CodeCopyFreed is the problem of a span whose home has no copy of it.
 const CodeCopyFreed = "copy_freed"

@@ -4,7 +4,7 @@ import "github.com/cellstone/cellstone/internal/model/fleet"
 
 // A home that is restored to when it had a standby would ask that standby what it lacks. If the span has since dropped it, and
 // the directory's marks are out of reach, only the map can show the restore; see fleet.Span.HomeHad. That rests on the home's own
-// reports, so no power cut trips it. See journal/6204-a-home-restored-to-before-it-lost-its-standby.md.
+// reports, so no power cut trips it. See journal/bugs/6204-a-home-restored-to-before-it-lost-its-standby.md.
 
 // homeHad returns the HomeHad of a span's next record. A closed home's word does not count, as its newer disks may be put back.
 func (d *draft) homeHad(s, old fleet.Span) fleet.Revision {

@@ -10,7 +10,7 @@ import (
 
 // A cell runs tasks only if it is home to a job shard. Tables are shared out by position, and in a fleet of very many cells
 // all of one cell's spans can fall between job shards. So balancing gives such a cell a job shard, and takes no cell's
-// last. See journal/1312.
+// last. See journal/bugs/1312.
 
 // jobShardsByHome counts the job shards that each cell is home to in some spans.
 func jobShardsByHome(spans []fleet.Span) map[string]int {

@@ -124,11 +124,25 @@ func (k keeperRules) distance(s fleet.Span, cellName string) distance {
 }
 
 // suitable returns the cells in which a keeper would be of use, live or not. A keeper confirms writes by itself, so it must be
-// as far from the home as a standby. It shares the standby's cell only while that copy cannot confirm them.
+// as far from the home as a standby.
+//
+// It shares the standby's cell while that copy cannot confirm them, and as Pace.KeepBesideStandby says.
 func (k keeperRules) suitable(s fleet.Span) []string {
-	return slices.DeleteFunc(k.standbys(k.tableOf(s), s.Home.Cell), func(name string) bool {
-		return standingByIn(name)(s) && !k.exposed(s) && !backfillingAgain(s)
-	})
+	table := k.tableOf(s)
+	names := k.standbys(table, s.Home.Cell)
+	if k.exposed(s) || backfillingAgain(s) {
+		return names
+	}
+	lost := func(name string) bool {
+		c, _ := k.Map.Cell(name)
+		return (c.Duty == fleet.Failed || k.failingOver(name)) && !k.live(name) && k.fits(table, c)
+	}
+	isStandby := func(name string) bool { return standingByIn(name)(s) }
+	if left := slices.DeleteFunc(slices.Clone(names), lost); len(left) == 1 && isStandby(left[0]) && k.pace.KeepBesideStandby &&
+		slices.ContainsFunc(k.Map.Cells, func(c fleet.Cell) bool { return c.Name != s.Home.Cell && lost(c.Name) }) {
+		return left
+	}
+	return slices.DeleteFunc(names, isStandby)
 }
 
 // candidates returns those that could begin a log now, and of those the furthest from the standby.

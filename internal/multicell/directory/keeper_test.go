@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -177,6 +178,26 @@ func TestAnOldKeeperStaysUntilTheStandbyHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestAKeeperSharesTheStandbysCellWhileTheOnlyThirdCellIsLost(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	k.current.cfg.Pace.KeepBesideStandby = true
+	k.keeper.down = true
+	k.run(5 * time.Second)
+	if _, err := k.failOver(k.keeper, false); err != nil {
+		t.Fatal(err)
+	}
+	k.run(time.Minute)
+	k.expectKeepers(k.standby.name, "")
+	for _, s := range (ledger{Map: k.stored}).spans(ofTable(keptTable.Name)) {
+		if got := describeSpan(s); got.Standby == "" || got.Keeper != got.Standby {
+			t.Errorf("got %+v", got)
+		}
+	}
+	k.mend()
+	k.run(time.Minute)
+	k.checkKeepers()
+}
+
 func TestAKeeperThatDoesNotWorkIsDismissedForAWhile(t *testing.T) {
 	k := newKeptSpan(t, 3)
 	k.keeper.logsFull = true
@@ -292,10 +313,18 @@ func TestANewHomeWaitsForItsTailUntilItIsAdopted(t *testing.T) {
 	if k.run(time.Minute); k.record().State() != fleet.Promoted {
 		t.Fatalf("got %+v", k.record())
 	}
+	before := k.stored
 	reply, err := k.adopt(k.standby.name)
 	k.run(time.Second)
 	if s := k.record(); err != nil || !slices.Contains(reply.KeptIn, k.keeper.name) || s.AwaitsCut() || s.WholeSince(0) || !s.RetiredCopies[0].Uncertain {
 		t.Fatalf("got %+v, %v, and the span %+v", reply, err, s)
+	}
+	for _, m := range []*fleet.Map{k.stored.Merge(before), before.Merge(k.stored)} {
+		events := FailoverEvents(m)
+		if !reportFailovers(before, k.home.name).Whole || reportFailovers(m, k.home.name).Whole || len(events) != 2 ||
+			!reflect.DeepEqual(events[:1], FailoverEvents(before)) || events[1].Outcome != adminapi.OutcomeNotWhole || events[1].Failover.Whole {
+			t.Fatalf("the records were %+v, and are %+v, with the events %+v", before.Failovers, m.Failovers, events)
+		}
 	}
 	k.expectProblem("unsalvaged", k.keeper.name+" keeps a log")
 	listed := adminapi.NameRetiredLog(k.record(), k.record().RetiredLogs[0])

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/percell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -156,7 +155,7 @@ func missingParts(m *fleet.Map) (missing []fleet.Table) {
 // addMissingParts is a step of each plan. Status names a part that cannot be made.
 func addMissingParts(d *draft) {
 	for _, part := range missingParts(d.Map) {
-		part.Revision, part.Feed = 0, SpecOf(part).FeedAfter(changefeed.Settings{}, d.wall)
+		part.Revision, part.Feed = 0, SpecOf(part).FirstFeed(d.wall)
 		_ = d.ensureTable(part)
 	}
 }

@@ -165,7 +165,7 @@ func (d *draft) resume(s fleet.Span, what string) {
 
 // withDoubtedCuts returns a span whose home may lack writes from before the cuts that have been recorded so far. A home that was
 // set aside is doubted too, because it may have the only copy of earlier epochs' writes. And no figure that the home has given frees a copy.
-// See journal/5401-a-cut-off-outlived-the-disks-that-it-described.md.
+// See journal/bugs/5401-a-cut-off-outlived-the-disks-that-it-described.md.
 func withDoubtedCuts(s fleet.Span) fleet.Span {
 	s.WentBackIn = s.Epoch
 	s.RetiredCopies = slices.Clone(s.RetiredCopies)

@@ -10,7 +10,7 @@ import (
 
 // When a home has lost changes to jobs, they move to a copy that has those. A standby takes them with
 // no command. A retired copy takes them only at an adoption, because it lacks the jobs that were accepted after it was retired,
-// and an operator must be told. See journal/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
+// and an operator must be told. See journal/bugs/5720-an-adoption-dropped-jobs-that-a-retired-copy-had.md.
 
 // A rescue records that an adoption of one cell has moved a span of jobs to a retired copy in another, or is moving it.
 type rescue struct {
@@ -26,7 +26,7 @@ type leftHome struct {
 
 // needsRescue reports whether a span of jobs must move to its standby, because its home has lost changes. A job is
 // accepted only once the standby has it, and a standby that is ahead confirms nothing more. So that standby has every
-// accepted job, which is not true of the keys of other tables. See journal/885-jobs-that-a-restored-home-lost.md.
+// accepted job, which is not true of the keys of other tables. See journal/bugs/885-jobs-that-a-restored-home-lost.md.
 func (d *draft) needsRescue(s fleet.Span) bool {
 	return s.System() && s.Standby != nil && d.standbyIsIntact(s) && (d.wentBack(s) || len(d.aheadOfHome(s, *s.Standby)) > 0)
 }
@@ -57,7 +57,7 @@ func (d *draft) lastChange(s fleet.Span, c fleet.Copy) kv.Version {
 }
 
 // standbyIsOlder reports whether a span's standby still lacks the change for which a rescue was called off.
-// See journal/5746-jobs-moved-to-an-older-standby.md.
+// See journal/bugs/5746-jobs-moved-to-an-older-standby.md.
 func (d *draft) standbyIsOlder(s fleet.Span) bool {
 	return d.account(s, s.Standby.Cell).Enacted && d.lastChange(s, s.Standby.Copy) < min(d.Notes[s.ID].HomeChange, d.lastChange(s, s.Home))
 }

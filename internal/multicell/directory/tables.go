@@ -161,7 +161,7 @@ func samePolicy(a, b fleet.Table) bool {
 //
 // A span that begins with a standby holds up its stream until both copies have been placed and have started, which a cell
 // may be unable to do for any length of time. A backfill holds up nothing. So only a table that shares no stream yet begins
-// with standbys. See journal/1020-a-new-table-stopped-the-streams.md.
+// with standbys. See journal/bugs/1020-a-new-table-stopped-the-streams.md.
 func (d *draft) layOut(table fleet.Table, homes []string) {
 	alone := table.Name == jobsTable.Name || table.Name == defaultTable.Name && len(d.Map.Tables) == 0
 	fair, given := d.fairShares(table.Name, homes), 0.0

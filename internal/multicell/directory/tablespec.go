@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -11,7 +10,7 @@ func (d *draft) tableOfSpec(spec adminapi.TableSpec) fleet.Table {
 	return fleet.Table{
 		Name: spec.Name, Replicas: spec.Replicas, Regions: spec.Regions, NoStandby: spec.NoStandby, LagLimit: spec.LagLimit.Duration(),
 		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells, OwnSpans: spec.Spans == adminapi.SpansOwn,
-		Feed: spec.FeedAfter(changefeed.Settings{}, d.wall), Home: spec.Home, WaitRemote: spec.WaitRemote, Durable: spec.Durable, Keeper: spec.Keeper,
+		Feed: spec.FirstFeed(d.wall), Home: spec.Home, WaitRemote: spec.WaitRemote, Durable: spec.Durable, Keeper: spec.Keeper,
 	}
 }
 

@@ -15,7 +15,7 @@ const forgetClockAfter = time.Minute
 
 // clockReadings holds the latest reading of each clock on which a stream may have to store its lag. A stream has room for
 // only a few, and a large cell has many. So each stream is given those of its own range's replicas, and the directory's.
-// See journal/1042-the-clocks-of-a-stream-in-a-large-cell.md.
+// See journal/bugs/1042-the-clocks-of-a-stream-in-a-large-cell.md.
 type clockReadings struct {
 	directory fleet.Reading // Of its leader.
 	nodes     []nodeReading

@@ -16,7 +16,7 @@ import (
 // mayLackTombstones reports whether a retired copy is a home that was restored to when it had no follower, and that a restored
 // directory may then have confirmed. Such a home has deleted keys without a trace. A directory that is restored begins an
 // era, so there is no such risk if the span left the retired copy in the present one.
-// See journal/2622-a-restored-directory-confirmed-a-restored-home.md. A Streamed retired copy never kept any.
+// See journal/bugs/2622-a-restored-directory-confirmed-a-restored-home.md. A Streamed retired copy never kept any.
 func mayLackTombstones(s fleet.Span, r fleet.RetiredCopy, present fleet.Era) bool {
 	restored := r.Stray && (r.Failover != 0 || r.Uncertain)
 	beforeItLeft := r.NewHome.Added

@@ -11,7 +11,7 @@ import (
 
 // If an operator overrules a live cell, a restored directory can name a copy that this cell has freed, in whole or in part.
 // What is freed is never held again, so the cell's map always shows that, and the cell reports it as lost.
-// See journal/2821-freed-copies-that-are-not-detected.md.
+// See journal/bugs/2821-freed-copies-that-are-not-detected.md.
 
 // keptOf returns what the cell has not freed of its copy of a span.
 func (e *Manager) keptOf(s fleet.Span, c fleet.Copy) []keyspace.Bounds {

@@ -69,6 +69,8 @@ type Manager struct {
 	warmth warmth
 	marks  marks
 
+	attestations uint64 // How many have been asked for.
+
 	leases   leases
 	renewed  map[string]time.Duration // When each home was last given a grant.
 	grantors map[string]*actor.Task
@@ -112,6 +114,7 @@ func (e *Manager) Methods() actor.Methods {
 		fleet.MethodPoll:     actor.Typed(e.poll),
 		fleet.MethodNodeSync: actor.Typed(e.nodeSync),
 		fleet.MethodProbe:    actor.Typed(e.probe),
+		fleet.MethodAttest:   actor.Typed(e.attest),
 		fleet.MethodSalvage:  actor.Typed(e.salvageAll),
 		fleet.MethodCompare:  actor.Typed(e.compare),
 
@@ -178,7 +181,7 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 func (e *Manager) store(t *actor.Task, next state) error {
 	// The cell's nodes and receivers ignore a map whose serial is not above the last that they had. The record may have
 	// gone back without them, if an operator has trusted an old replica of the metadata range. So a serial is never less
-	// than the cell time. See journal/883-a-span-manager-that-went-back.md.
+	// than the cell time. See journal/bugs/883-a-span-manager-that-went-back.md.
 	next.Serial = max(e.serial+1, uint64(max(0, t.Wall())))
 	if err := e.record.Save(t, next); err != nil {
 		return err

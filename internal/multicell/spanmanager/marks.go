@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // A span manager begins with the marks that the directory has stored for its cell. Each assignment of a home has its ranges
@@ -79,12 +80,15 @@ func (e *Manager) awaitsMarks(t *actor.Task) bool {
 
 // assignHome is assignAll for a span's home. It replaces the span's marks only if every range has passed them, and is open.
 func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary {
-	a, fetched := e.assignment(s, s.Home), e.marks.fetched
+	a, fetched, attestations := e.assignment(s, s.Home), e.marks.fetched, e.attestations
 	a.Marks, a.AwaitsMarks, a.AllMarks = append(e.marks.of(s), s.OwnMarks()...), e.awaitsMarks(t), fetched
 	a.Shipped, a.Promoted = d.promotion.shipped, max(a.Promoted, d.promotion.epoch)
 	sum := e.assignAll(t, a, &joinBarrier{span: s})
 	e.noteClosure(t, s, d, sum.closure)
 	d.began, d.report.MarksUnchecked = sum.began, !fetched
+	if d.attests = 0; fetched && !sum.cold && sum.closure == (eval.Closure{}) {
+		d.attests = attestations
+	}
 	if fetched == e.marks.fetched && !sum.cold && !sum.closure.BelowMark {
 		next := fleet.Condense(sum.marks, max(1, exactMarks/max(1, len(e.spans))))
 		isOfOtherEpoch := func(mark fleet.Mark) bool { return mark.Epoch != s.Epoch }

@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -96,4 +97,20 @@ func eachAccount(t *actor.Task, cellName string, bounds keyspace.Bounds, c fleet
 		}
 	})
 	return all
+}
+
+// attest serves fleet.MethodAttest. A report would not do, since a range can have gone back after it last answered.
+func (e *Manager) attest(t *actor.Task, homes []fleet.Span) (none struct{}, _ error) {
+	e.attestations++
+	asked := e.attestations
+	for _, s := range homes {
+		if d := e.duties[s.ID]; d != nil {
+			d.hurried = true
+		}
+	}
+	unproven := func(s fleet.Span) bool { return !e.duties[s.ID].isFor(s) || e.duties[s.ID].attests < asked }
+	if !t.Until(fleet.ProbeTimeout, func() bool { return !slices.ContainsFunc(homes, unproven) }) {
+		return none, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "a range of %s is closed, or does not answer", e.config.Name)
+	}
+	return none, nil
 }

@@ -21,7 +21,7 @@ type streamNews struct {
 
 // keepReporting does not wait long for an answer before it sends the next report, and still takes a late one. Across a
 // link with a full queue, the directory would otherwise take the cell for silent between two reports, and the streams
-// would get no readings of its clock. See journal/1243-status-across-a-saturated-link.md.
+// would get no readings of its clock. See journal/bugs/1243-status-across-a-saturated-link.md.
 func (e *Manager) keepReporting(t *actor.Task) {
 	p := renewer{grantor: fleet.DirectoryCell}
 	for {

@@ -29,7 +29,7 @@ type retiredPart struct {
 
 // newHomeMayLackEarlierEpochs reports whether a failover promoted a copy that may lack writes from before the retired copy was
 // the home. Such a copy has a gap, or has gone back to before its backfill.
-// See journal/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
+// See journal/bugs/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
 func (w retiredPart) newHomeMayLackEarlierEpochs() bool {
 	return w.Failover != 0 && w.Epoch > 1 && w.NewHomeHadGap()
 }
@@ -107,7 +107,9 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 		w.bounds.First = max(w.bounds.First, cursor.From)
 	}
 	if w.Table == cursor.Table && cursor.Home != 0 {
-		page, err = salvageDeletes(t, w, cursor)
+		if page, err = salvageDeletes(t, w, cursor); err == nil && fleet.IsSystem(w.Table) {
+			page, err = e.sweptJobs(t, w, page, cursor.AllowUncertain)
+		}
 		if page.Next == nil && len(retiredParts) > 1 {
 			page.Next = &fleet.SalvageCursor{Table: retiredParts[1].Table, From: retiredParts[1].bounds.First}
 		}
@@ -143,8 +145,9 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 		if err != nil {
 			return fleet.SalvagePage{}, err
 		}
-		page = fleet.SalvagePage{Jobs: jobs, Uncertain: len(jobs) > 0 && (uncertain || !compared)}
-		compares, lacks = compared, false // Only a job that has ended is ever deleted.
+		mayBeSwept := keptUpTo == 0
+		page = fleet.SalvagePage{Jobs: jobs, Uncertain: len(jobs) > 0 && (mayBeSwept || !compared)}
+		compares, lacks = compared, mayBeSwept // A whole failover has kept every stop.
 	}
 	switch {
 	case len(answer.Place) > 0:

@@ -12,7 +12,7 @@ import (
 // The map has no place for the copies of a cell that was forgotten, nor for an incoming copy that was given up. Any of them
 // may have writes that are nowhere else, because its home may have been lost or restored. So each is kept until its home is
 // open, and has answered for it; see proof.go. Without that proof, or if the span is given up first, the copy becomes a stray.
-// See journal/5740-a-forgotten-cell-returned-too-early.md and journal/6031-a-copy-is-freed-only-on-proof.md.
+// See journal/bugs/5740-a-forgotten-cell-returned-too-early.md and journal/6031-a-copy-is-freed-only-on-proof.md.
 
 // unplacedBy returns the records of the copies that are kept in that way once a map is stored. Those of followers are Unproven.
 func (e *Manager) unplacedBy(m *fleet.Map) []fleet.Span {

@@ -16,7 +16,7 @@ const (
 // burden watches for a stream that is too much for its standby: the clients of that cell feel the load, and segments
 // are slow. The stream's entries are not held back for that, which would only put the work off and add to what a
 // failover loses. Its backfills are, and so is the adopted traffic at its home.
-// See journal/1500-an-heirs-streams-starve-its-standby.md.
+// See journal/bugs/1500-an-heirs-streams-starve-its-standby.md.
 type burden struct {
 	crowded bool   // A range of the standby has said so, since the last segment.
 	began   moment // Of the segment that is being stored and applied, if there is one.

@@ -14,7 +14,7 @@ import (
 const compareTimeout = 5 * time.Second
 
 // Compare succeeds only if a span's home had, at some time during the call, all that it had ever sent to a follower.
-// See journal/1252-a-salvage-just-after-a-restore-is-empty.md.
+// See journal/bugs/1252-a-salvage-just-after-a-restore-is-empty.md.
 func Compare(t *actor.Task, s fleet.Span, f fleet.Follower) error {
 	req := request{Stream: f.Stream, Copy: f.Table, Epoch: s.Epoch, Position: s.First, Last: s.Last}
 	_, err := actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodCompare, req, compareTimeout+actor.Timeout)

@@ -14,7 +14,7 @@ import (
 // A stream carries only changes, so it is right only while each end still has all that it once had. A range can go back
 // to an older state: its cell is restored from old disks, or an operator trusts a replica that was behind. Unnoticed, that
 // would leave a gap in a standby that reports no lag, and the next drain would make that copy the home.
-// See journal/760-copies-that-went-back.md.
+// See journal/bugs/760-copies-that-went-back.md.
 //
 // Three kinds of range hold a stream's state: the home's, the copy's, and the one with the receiver's head. Any of them
 // can go back alone, so each is checked against a mark that another keeps.
@@ -248,7 +248,7 @@ func (r *receiver) noteDifference(found loss) {
 }
 
 // doubtIncomingCopies counts every incoming copy as ahead of a home that has gone back anywhere. The stream is broken, so they
-// are all given up before they can be compared. See journal/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
+// are all given up before they can be compared. See journal/bugs/5745-an-incoming-copy-was-dropped-before-its-comparison.md.
 func (r *receiver) doubtIncomingCopies() {
 	for _, m := range slices.Clone(r.members) {
 		if !m.Standby && m.joined() {

@@ -15,7 +15,7 @@ import (
 // on the clocks of the machines that may have to know it next. Those are the
 // receiver's own, the others that could run it, and the directory's.
 
-// docs/promises.md assumes that no monotonic clock runs faster than another by more than one part in driftDivisor.
+// docs/promises/assumptions.md assumes that no monotonic clock runs faster than another by more than one part in driftDivisor.
 const driftDivisor = 10
 
 // Clocks are what a span manager tells a receiver of those machines' clocks.

@@ -17,7 +17,7 @@ const (
 
 	// longTrip takes the place of congested while a complete copy waits to replace a standby. The link may only be long, and
 	// with the few pulls of a slow link the copy would never be current enough. The window still bounds the link's queue.
-	// See journal/2060-a-drain-waits-across-a-long-link.md.
+	// See journal/bugs/2060-a-drain-waits-across-a-long-link.md.
 	longTrip = time.Second
 
 	// maxExcuse bounds the part of an answer's time that is put down to slow cells.

@@ -212,7 +212,7 @@ func (d *ReceiverSet) abandoned(bounds keyspace.Bounds, serial uint64) (last key
 }
 
 // keeps reports whether the map still has a position of a copy here as a follower. If not, a segment may have been called
-// applied without it, and the stream's lag may no longer count it. See journal/2623-the-lag-left-out-a-replaced-standby.md.
+// applied without it, and the stream's lag may no longer count it. See journal/bugs/2623-the-lag-left-out-a-replaced-standby.md.
 func (d *ReceiverSet) keeps(table keyspace.TableID, p keyspace.Position) bool {
 	c := fleet.Copy{Cell: d.config.Cell, Table: table}
 	s, kept := d.fleet.SpanOf(c, p)

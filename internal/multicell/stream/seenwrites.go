@@ -78,7 +78,7 @@ func (s *seenWrites) firstUnseen(versions []kv.Version) (first kv.Version) {
 
 // firstSkipped returns the version from which a part of a copy may lack writes of leaders that it has seen, or zero. It
 // does if a restore is undone: the leader had gone on writing after the disks were copied, and the copy has followed the
-// restored range past those writes. See journal/2220-a-false-delete-after-a-restore-was-undone.md.
+// restored range past those writes. See journal/bugs/2220-a-false-delete-after-a-restore-was-undone.md.
 func (r *receiver) firstSkipped(epoch fleet.Epoch, bounds keyspace.Bounds, home *fleet.Tail) kv.Version {
 	written := home.Runs[0].LastEntry
 	for _, run := range home.Runs[1:] {

@@ -12,7 +12,7 @@ import (
 
 // On nearly full disks a receiver can store its head, but no entries. It ends when a segment is refused, because it has
 // taken those entries from its feeds. Its successor does not pull until there is space. It therefore stays up, and can
-// report its lag and release its copies for a failover. See journal/1105.
+// report its lag and release its copies for a failover. See journal/bugs/1105.
 
 const probeSpaceEvery = time.Second
 
@@ -38,7 +38,7 @@ func (r *receiver) awaitSpace(t *actor.Task) {
 
 // sparesReserve reports whether a stream at rest must leave its head as it is, because its disks are exhausted. A log
 // cannot be trimmed there, so any steady trickle of entries would stop the cell in the end. The head's marks then grow
-// old, and a successor that cannot reach the home overstates the lag. See journal/1311.
+// old, and a successor that cannot reach the home overstates the lag. See journal/bugs/1311.
 func (r *receiver) sparesReserve(t *actor.Task) bool {
 	return r.record.DisksExhausted() && (r.record.Confirm(t) != nil || r.record.DisksExhausted())
 }
@@ -50,7 +50,7 @@ func (r *receiver) homeIs(duty fleet.Duty) bool {
 }
 
 // mustFinishSegment reports whether a stored segment has to be applied even by ranges whose reserve is nearly gone. A
-// standby is promoted only after that, and a new receiver cannot even report its lag before. See journal/1462.
+// standby is promoted only after that, and a new receiver cannot even report its lag before. See journal/bugs/1462.
 func (r *receiver) mustFinishSegment() bool {
 	if !r.opened || r.homeIs(fleet.Failed) {
 		return true

@@ -10,7 +10,7 @@ import (
 // A stream's lag is about the writes of one epoch. That is all that a move, a failover and a lag limit ask, since each of
 // them knows the present epoch. A reader asks about every write, and the standby may not have heard that its span has a new
 // home. The old one still answers pulls, but it is frozen or has lost its lease. So a reader's lag counts from no later than
-// the last moment at which the whole home was serving. See journal/5044-a-frozen-home-vouched-for-its-standby.md.
+// the last moment at which the whole home was serving. See journal/bugs/5044-a-frozen-home-vouched-for-its-standby.md.
 
 // lastServed returns the last moment at which the whole of the member's home is known to have been serving. A source's
 // served is when the last pull was sent that found all its ranges so.

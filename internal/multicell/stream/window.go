@@ -9,7 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// This file is a stream's congestion control. See journal/1040-a-saturated-link.md.
+// This file is a stream's congestion control. See journal/bugs/1040-a-saturated-link.md.
 //
 // A link between regions can have a queue of many seconds, which the renewals of leases share with the streams. TCP
 // fills such a queue, and a home whose renewals take longer than a lease lasts must stop serving. So a stream asks only

@@ -75,6 +75,29 @@ func TestWorkersThatMustFirstConnectKeepTheirSpan(t *testing.T) {
 	m.mustCatchUp(t)
 }
 
+// Dividing a span again drops what its workers have received. Its writes would be enough for four.
+func TestASpanIsDividedAgainOnlyAmongTwiceAsManyWorkers(t *testing.T) {
+	for name, c := range map[string]struct{ ranges, nodes, workers int }{
+		"too few ranges": {3, 4, 2},
+		"too few nodes":  {4, 3, 2},
+		"enough of both": {4, 4, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, nodes := newModel(c.ranges), 2
+			defer m.close()
+			m.receiver.set.config.PartitionRanges, m.receiver.set.config.Nodes = 1, func() int { return nodes }
+			m.run(2*divideAfter, busyRate)
+			first := m.workers()
+			m.valueSize, nodes = 20_000, c.nodes
+			m.run(2*divideAfter, 2000)
+			if kept := slices.Equal(m.workers(), first); len(first) != 2 || len(m.workers()) != c.workers || kept != (c.workers == 2) {
+				t.Errorf("the workers %v have become %v", first, m.workers())
+			}
+			m.mustCatchUp(t)
+		})
+	}
+}
+
 // That is how a worker fails on full disks.
 func TestAReceiverTakesASpanBackFromWorkersThatCannotStore(t *testing.T) {
 	m := newModelOfFourWorkers(t)

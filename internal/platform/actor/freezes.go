@@ -7,7 +7,7 @@ import (
 
 // Freezes lists the stretches of time that a machine's monotonic clock may have missed, as when a hypervisor stopped it.
 // A lag adds them, since it must never be understated. They are in order, and a Freezes is never changed in place.
-// See journal/902-a-lag-counts-a-freeze.md.
+// See journal/bugs/902-a-lag-counts-a-freeze.md.
 type Freezes []freeze
 
 type freeze struct {

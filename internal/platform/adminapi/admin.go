@@ -106,6 +106,7 @@ type NodeStatus struct {
 	Loan     string    `json:"loan,omitempty"`
 	Addr     string    `json:"addr"`
 	State    NodeState `json:"state"`
+	Machine  string    `json:"machine,omitempty"` // The first node of its machine, unless it is that itself.
 	Draining bool      `json:"draining,omitempty"`
 	Replicas int       `json:"replicas"`
 	Leaders  int       `json:"leaders"`

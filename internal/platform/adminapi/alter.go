@@ -39,7 +39,7 @@ func (c TableChange) AppliedTo(spec TableSpec) (TableSpec, error) {
 	switch {
 	case !ofInventory:
 		return spec, spec.Whole().Check()
-	case part != inventory.Carts || c != TableChange{Name: c.Name, Feed: c.Feed, Durable: c.Durable}:
+	case part != inventory.Carts && c.Durable != nil || c != TableChange{Name: c.Name, Feed: c.Feed, Durable: c.Durable}:
 		return spec, Errorf(Invalid, "bad_request", "table %s belongs to an inventory, of which only the feed and the wait for the standby can change", spec.Name).
 			Advise("See `cellstone inventory alter %s`.", owner)
 	case spec.Durable && spec.NoStandby:

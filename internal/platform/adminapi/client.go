@@ -72,7 +72,7 @@ type Client struct {
 
 // The methods about one cell, its nodes and its tables.
 var (
-	MethodInit        = Declare[None, None]("init", NeedAdmin).Logged("cell init")
+	MethodInit        = Declare[None, None]("init", NeedAdmin).Logged("cell init").OfOwnCell()
 	MethodStatus      = Declare[StatusRequest, Status]("status", NeedLook)
 	MethodRanges      = Declare[None, []RangeStatus]("ranges", NeedLook)
 	MethodTables      = Declare[None, []TableSpec]("tables", NeedLook)

@@ -16,7 +16,7 @@ type Event struct {
 	Subject string    `json:"subject,omitempty"`
 	Detail  string    `json:"detail,omitempty"`
 
-	// Outcome is OutcomeStarted, OutcomeDone, OutcomeAccepted, OutcomePromoted, or the code of an error.
+	// Outcome is OutcomeStarted, OutcomeDone, OutcomeAccepted, OutcomePromoted, OutcomeNotWhole, or the code of an error.
 	Outcome string `json:"outcome"`
 
 	// Failover is set in the event that the directory adds when it promotes standbys.
@@ -33,6 +33,9 @@ const (
 
 	// OutcomePromoted marks the directory's own event for a failover, which has the figures.
 	OutcomePromoted = "promoted"
+
+	// OutcomeNotWhole marks a later one, if that failover was to be whole, and may have dropped writes that waited after all.
+	OutcomeNotWhole = "not_whole"
 )
 
 // EventsRequest asks for the newest events.

@@ -20,7 +20,7 @@ type InventorySpec struct {
 	Replicas   int    `json:"replicas"`
 	NoStandby  bool   `json:"no_standby"`
 	WaitRemote bool   `json:"wait_remote"`       // It is durable: every order and cancel waits for the standby.
-	Feed       Millis `json:"feed_ms,omitempty"` // How long it keeps the changes to its carts. Zero for no feed.
+	Feed       Millis `json:"feed_ms,omitempty"` // How long it keeps its changes. Zero for no feed.
 
 	// ChooseWait, in a request, lets the fleet decide WaitRemote. A new inventory is then durable if the loss of a region would
 	// not stop its orders, and an existing one stays as it is.
@@ -62,11 +62,11 @@ func (s InventorySpec) Tables() ([]TableSpec, error) {
 		if s.NoStandby {
 			lagLimit = 0
 		}
-		return TableSpec{Name: part.Name(s.Name), Replicas: s.Replicas, NoStandby: s.NoStandby, LagLimit: MillisOf(lagLimit)}
+		return TableSpec{Name: part.Name(s.Name), Replicas: s.Replicas, NoStandby: s.NoStandby, LagLimit: MillisOf(lagLimit), Feed: s.Feed}
 	}
 	carts := table(inventory.Carts, 0)
 	carts.Shards, carts.Keep, carts.RestoredCells = s.Shards, s.Keep, s.RestoredCells
-	carts.Feed, carts.Durable = s.Feed, s.WaitRemote
+	carts.Durable = s.WaitRemote
 	return []TableSpec{table(inventory.Items, itemsLagLimit), table(inventory.Archive, archiveLagLimit), carts}, cmp.Or(checkReplicas(s.Replicas), checkFeed(s.Feed))
 }
 

@@ -20,6 +20,7 @@ const (
 	NeedKnown  Need = "known"  // Any client or task. The listener checks its rights to each table.
 	NeedLook   Need = "look"   // Any client, for what holds no user's data: status, metrics, events.
 	NeedJobs   Need = "jobs"
+	NeedBackup Need = "backup" // It reads every table.
 	NeedAdmin  Need = "admin"
 	NeedJoin   Need = "join" // A join token, or a node that renews its certificate.
 	NeedNode   Need = "node" // Another node.
@@ -35,6 +36,9 @@ type Rule struct {
 
 	// Begins says that the work goes on after the reply, so that success is OutcomeAccepted and not OutcomeDone.
 	Begins bool
+
+	// OfOwnCell says that the request names no subject, because that is the cell of the node that takes it.
+	OfOwnCell bool
 
 	// Harmless, if set, reports whether a request only asks, as a dry run does. Such a call is not recorded.
 	Harmless func(body []byte) bool
@@ -74,6 +78,12 @@ func (m Method[Request, Reply]) Logged(action string) Method[Request, Reply] {
 func (m Method[Request, Reply]) Begins(action string) Method[Request, Reply] {
 	m.rule.Begins = true
 	return m.Logged(action)
+}
+
+// OfOwnCell has the event log name the cell of the node that takes the call.
+func (m Method[Request, Reply]) OfOwnCell() Method[Request, Reply] {
+	m.rule.OfOwnCell = true
+	return m
 }
 
 // Internal keeps the method to callers of this build's version.

@@ -71,6 +71,13 @@ func (t TableSpec) FeedAfter(old changefeed.Settings, now kv.Timestamp) changefe
 	return next
 }
 
+// FirstFeed returns the settings of the feed of a table that is created at some time.
+func (t TableSpec) FirstFeed(now kv.Timestamp) changefeed.Settings {
+	first := t.FeedAfter(changefeed.Settings{}, now)
+	first.FromBirth = first.On()
+	return first
+}
+
 func errBadName(whose, name string) error {
 	return Errorf(Invalid, "bad_request", "%s name is 1 to 63 letters, digits, '_', '.' and '-', starting with a letter or digit; %q is not", whose, name)
 }

@@ -30,7 +30,7 @@ func isVersionQuery(query string) bool {
 }
 
 // UpgradeAdvice ends the refusal of another version.
-const UpgradeAdvice = "Upgrade whichever is older; see docs/upgrade.md"
+const UpgradeAdvice = "Upgrade whichever is older; see docs/operations/upgrade.md"
 
 // ProtocolsOf describes a caller, unless it names no version, as a user's program need not. A number that cannot be
 // read counts as 0, which no node accepts.

@@ -9,7 +9,7 @@
 //
 // Streams follow the same rule for what they ask for, so this matters for what cannot be asked for in small parts: a
 // large entry, a page of a backup, or the answers that were owed when a link became narrow.
-// See journal/1040-a-saturated-link.md.
+// See journal/bugs/1040-a-saturated-link.md.
 package pacing
 
 import (

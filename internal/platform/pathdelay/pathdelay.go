@@ -2,7 +2,7 @@
 //
 // The windows of packages stream and pacing hold only what was delivered in the last 0.75 s. Such a window cannot grow on
 // a link that is longer, however wide it is, unless it looks back further by the path's delay.
-// See journal/2061-a-busy-stream-lags-on-a-long-link.md.
+// See journal/bugs/2061-a-busy-stream-lags-on-a-long-link.md.
 //
 // One round trip does not tell a long link from a full queue. But a queue changes with the load on it, and a distance does
 // not. So once the round trip has been steady for a while, the sender lets its own bytes drain from the link, as BBR does

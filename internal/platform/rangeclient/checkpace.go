@@ -8,7 +8,7 @@ import (
 
 // On a saturated link every node seems overdue. A path check makes up to four TLS handshakes of a few KB each, so checks of
 // all lines could fill the link by themselves. No dial would then finish in time, and each failure would bring more checks.
-// See journal/5563-path-checks-filled-a-narrow-link.md.
+// See journal/bugs/5563-path-checks-filled-a-narrow-link.md.
 const (
 	// maxChecks is how many of a cell's nodes are checked at once. With one, a dead node would delay the way around a cut.
 	maxChecks = 2

@@ -123,7 +123,7 @@ func (k *link) quietFor(now time.Time) time.Duration {
 
 // backlogged reports whether answers are queueing on a bulk connection, behind a frame that is still moving. A command
 // that has been sent on it does not time out meanwhile. Its caller would only ask again, and the new answer would queue
-// behind the old one, so that on a narrow link no large answer would ever come in time. See journal/563.
+// behind the old one, so that on a narrow link no large answer would ever come in time. See journal/bugs/563.
 func (k *link) backlogged(now time.Time) bool {
 	return k.class == bulk && now.Sub(k.slowFrame) < slowFrameGrace
 }

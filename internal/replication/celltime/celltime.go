@@ -4,6 +4,7 @@
 // and refuse request IDs for a year. A node therefore does not use its wall clock directly. It uses the cell time,
 // which advances with the node's monotonic clock, and is corrected only toward a time that a majority of wall clocks
 // agree on. The voters are the node itself and its peers, which are the nodes that share a range with it.
+// The nodes of one machine have one clock, and so one vote.
 //
 // A step of one wall clock changes one vote and nothing else, so there is no interval between the step and its
 // detection in which harm could be done. When no majority can be reached, the cell time runs on uncorrected, and the
@@ -32,7 +33,7 @@ import (
 )
 
 const (
-	// Tolerance is how far apart two clocks may be and still agree. It is what docs/deploy.md asks of NTP.
+	// Tolerance is how far apart two clocks may be and still agree. It is what docs/operations/deploy.md asks of NTP.
 	Tolerance = 100 * time.Millisecond
 
 	// MaxLeaderOffset is how far a node's wall clock may be from the cell time before the node stops leading. It is
@@ -106,6 +107,10 @@ type Clock struct {
 	peers  []cell.NodeID
 	links  map[cell.NodeID]*link
 
+	self     cell.NodeID
+	machines map[cell.NodeID]string // See SetMachines.
+	voters   [][]cell.NodeID        // The peers on other machines, by machine.
+
 	disputed      bool          // The clocks that the node measured after its start have failed to agree.
 	disputedSince time.Duration // When they first did.
 
@@ -122,7 +127,26 @@ func New(config Config) *Clock {
 // SetPeers lists the other nodes whose clocks vote.
 func (c *Clock) SetPeers(peers []cell.NodeID) {
 	c.peers = peers
+	c.groupVoters()
 	c.publishTrust()
+}
+
+// SetMachines names the machine of each node, this one included. A node that is left out has one to itself.
+func (c *Clock) SetMachines(self cell.NodeID, machines map[cell.NodeID]string) {
+	c.self, c.machines = self, machines
+	c.groupVoters()
+}
+
+func (c *Clock) groupVoters() {
+	c.voters = nil
+	for _, node := range c.peers {
+		beside := func(other cell.NodeID) bool { return c.machines[node] != "" && c.machines[node] == c.machines[other] }
+		if i := slices.IndexFunc(c.voters, func(nodes []cell.NodeID) bool { return beside(nodes[0]) }); i >= 0 {
+			c.voters[i] = append(c.voters[i], node)
+		} else if !beside(c.self) {
+			c.voters = append(c.voters, []cell.NodeID{node})
+		}
+	}
 }
 
 // Forget drops what is known of a node's clock, when its connection has ended.
@@ -219,7 +243,7 @@ func (c *Clock) start(now Reading) {
 // agree with each other keeps two clocks that are wrong by different amounts from outvoting a right one.
 func (c *Clock) correct(now Reading) {
 	votes := c.votes(now)
-	voters := len(c.peers) + 1
+	voters := len(c.voters) + 1
 	majority := max(2, voters/2+1)
 	if len(votes) < majority {
 		return
@@ -238,9 +262,9 @@ func (c *Clock) correct(now Reading) {
 // votes returns the origins of this node's wall clock, and of those of its peers that were measured recently.
 func (c *Clock) votes(now Reading) []interval {
 	votes := []interval{{earliest: now.origin(), latest: now.origin()}}
-	for _, node := range c.peers {
-		l := c.links[node]
-		if l == nil || !l.measured {
+	for _, machine := range c.voters {
+		l := c.lastMeasured(machine)
+		if l == nil {
 			continue
 		}
 		age := now.Mono - l.measuredAt
@@ -251,6 +275,16 @@ func (c *Clock) votes(now Reading) []interval {
 	return votes
 }
 
+// lastMeasured returns the link to some nodes that has the latest measurement, or nil if none has any.
+func (c *Clock) lastMeasured(nodes []cell.NodeID) (last *link) {
+	for _, node := range nodes {
+		if l := c.links[node]; l != nil && l.measured && (last == nil || l.measuredAt > last.measuredAt) {
+			last = l
+		}
+	}
+	return last
+}
+
 // CountWithin returns how many wall clocks certainly show a time from first to just before end, and how many the node and
 // its peers have in all. Unlike the cell time, that leaves out no clock for being silent.
 func (c *Clock) CountWithin(first, end kv.Timestamp, now Reading) (within, all int) {
@@ -259,7 +293,7 @@ func (c *Clock) CountWithin(first, end kv.Timestamp, now Reading) (within, all i
 			within++
 		}
 	}
-	return within, len(c.peers) + 1
+	return within, len(c.voters) + 1
 }
 
 // support counts the votes that agree with an origin.

@@ -16,7 +16,7 @@ import (
 //
 // The evidence may be false, as when a wall clock is simply wrong. That is safe, because a holder whose clock runs
 // fast only asks for a renewal sooner. For the same reason nobody may wait a lease out by this clock.
-// See journal/744-a-suspended-machine.md.
+// See journal/bugs/744-a-suspended-machine.md.
 
 // longestSkip outlasts every lease. It keeps a clock that is wrong by centuries from overflowing the sum.
 const longestSkip = time.Minute

@@ -17,9 +17,10 @@ type Message struct {
 	Echo uint64
 	Held time.Duration
 
-	Wall     kv.Timestamp // The sender's wall clock, which is its vote.
-	CellTime kv.Timestamp // The sender's cell time at the same moment, or zero unless that is agreed.
-	Standing Standing     // Of that.
+	Wall     kv.Timestamp  // The sender's wall clock, which is its vote.
+	CellTime kv.Timestamp  // The sender's cell time at the same moment, or zero unless that is agreed.
+	Standing Standing      // Of that.
+	Doubt    time.Duration // See Testimony.
 
 	// Urgent asks for a Message in return at once, because the sender has no agreed time. A reply never sets it.
 	Urgent bool
@@ -50,7 +51,7 @@ func (c *Clock) Reply(to cell.NodeID, now Reading) Message {
 	m := Message{Stamp: c.config.Nonce + uint64(now.Mono), Wall: now.Wall}
 	if c.Agreed() {
 		m.CellTime = c.Now(now)
-		m.Standing = c.standing()
+		m.Standing, m.Doubt = c.standing(), time.Duration(c.outside.doubt.Load())
 	}
 	if l := c.links[to]; l != nil {
 		m.Echo = l.stamp
@@ -86,7 +87,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 		c.Follow(m.CellTime, readAfter, arrived, now)
 	}
 	c.trust.forgiveDrift(arrived)
-	c.notePeerStanding(m.Standing, interval{earliest: m.CellTime.Add(-arrived), latest: m.CellTime.Add(-readAfter)})
+	c.notePeerStanding(m.Standing, m.Doubt, interval{earliest: m.CellTime.Add(-arrived), latest: m.CellTime.Add(-readAfter)})
 	switch {
 	case !c.Agreed():
 		c.start(now)
@@ -96,7 +97,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 	}
 }
 
-// maxDrift returns how far two clocks can drift apart in a time. docs/promises.md assumes that no monotonic clock
+// maxDrift returns how far two clocks can drift apart in a time. docs/promises/assumptions.md assumes that no monotonic clock
 // runs over 10% faster than another.
 func maxDrift(d time.Duration) time.Duration { return d.Abs() / 10 }
 

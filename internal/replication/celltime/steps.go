@@ -16,7 +16,8 @@ import (
 // meanwhile, so no key loses more than drift could take from it.
 //
 // A step back expires nothing, but what is dated after it ends early once the clocks are put right. So a cell whose time other
-// cells have agreed with holds that off too, until it has asked them. Any other cell follows it at once.
+// cells have agreed with holds that off too, until it has asked them, and so does one that shares their doubt. Any other cell
+// follows it at once.
 //
 // Nobody watches an outage either. A cell that starts must take its clocks' word, but in a fleet its time is Unconfirmed,
 // and its ranges expire nothing by it, until other cells have been asked. See witnesses.go, and
@@ -56,7 +57,7 @@ type trust struct {
 	verdict verdict       // On the held time.
 	drifted time.Duration // What drift could have gained while that was unsettled.
 
-	fleet    kv.Timestamp // That of the other cells, if they agree on a later one that this node dare not take.
+	fleet    kv.Timestamp // A later one that other cells show or think possible, and that this node dare not take.
 	disputed bool         // The time is Unconfirmed because the other cells that answer could not settle it.
 }
 
@@ -79,6 +80,7 @@ func (t *trust) hold(origin kv.Timestamp, v verdict) {
 // publishedTrust is the part of a trust that any goroutine may read.
 type publishedTrust struct {
 	watched, steady, unconfirmed, wantsWitnesses atomic.Bool
+	doubt, ahead                                 atomic.Int64 // See Testimony.
 }
 
 // IsUnconfirmed reports whether the node holds replicas, and has a time that nothing may expire by yet.
@@ -95,12 +97,9 @@ func (c *Clock) NoteStored(stored kv.Timestamp, now Reading) {
 
 // Doubt returns how much later than the cell time the true time may be.
 func (c *Clock) Doubt() time.Duration {
-	latest := c.currentOrigin()
+	latest := max(c.currentOrigin(), c.trust.fleet)
 	if c.trust.verdict != refuted {
 		latest = max(latest, c.trust.held)
-	}
-	if c.trust.standing < Witnessed {
-		latest = max(latest, c.trust.fleet)
 	}
 	return latest.Sub(c.currentOrigin())
 }
@@ -146,6 +145,14 @@ func (c *Clock) publishTrust() {
 	if standing != Unconfirmed && c.Agreed() {
 		c.trust.noteOwn(c.currentOrigin())
 	}
+	var doubt, ahead time.Duration
+	if standing == Witnessed {
+		c.trust.fleet = 0
+	} else {
+		doubt, ahead = c.Doubt(), max(c.trust.held, c.currentOrigin()).Sub(c.currentOrigin())
+	}
+	c.outside.doubt.Store(int64(doubt))
+	c.outside.ahead.Store(int64(ahead))
 	steady := standing == Witnessed && c.trust.held == 0
 	c.outside.watched.Store(c.hasWatched())
 	c.outside.steady.Store(steady)
@@ -221,7 +228,7 @@ func (c *Clock) followMajority(target kv.Timestamp) {
 func (c *Clock) mayFollow(target kv.Timestamp) bool {
 	t := &c.trust
 	if back := c.currentOrigin().Sub(target); back > 0 {
-		return c.standing() != Witnessed || back <= MaxStep-t.steppedBack+c.tolerance()
+		return c.standing() != Witnessed && t.fleet == 0 || back <= MaxStep-t.steppedBack+c.tolerance()
 	}
 	return c.standing() == Unconfirmed || target.Sub(max(t.reached, t.stored)) <= MaxStep-t.stepped+t.drifted+c.tolerance()
 }
@@ -230,7 +237,7 @@ func (c *Clock) mayFollow(target kv.Timestamp) bool {
 func (c *Clock) holdsStepBack() bool { return c.trust.held != 0 && c.trust.held < c.currentOrigin() }
 
 // notePeerStanding takes what a peer knows of its own cell time, whose origin is among those given.
-func (c *Clock) notePeerStanding(standing Standing, origins interval) {
+func (c *Clock) notePeerStanding(standing Standing, doubt time.Duration, origins interval) {
 	if standing == Unconfirmed {
 		return
 	}
@@ -245,6 +252,9 @@ func (c *Clock) notePeerStanding(standing Standing, origins interval) {
 		c.setOrigin(c.trust.held) // An operator has accepted the clocks there.
 	}
 	if standing > c.standing() && origins.allows(c.currentOrigin()) {
+		if doubt > MaxStep {
+			c.trust.fleet = c.currentOrigin().Add(doubt) // The node may lead ranges before it has asked any cell.
+		}
 		c.setStanding(standing)
 	}
 }

@@ -21,6 +21,10 @@ type Testimony struct {
 	Watched bool `json:"watched,omitempty"` // It rests on more than the word of that cell's clocks.
 	Steady  bool `json:"steady,omitempty"`  // It is Witnessed, and the cell's own clocks do not dispute it.
 
+	// Until its time is Witnessed, a cell says how much later the true time may be, and how much of that its own clocks show.
+	Doubt time.Duration `json:"doubt,omitempty"`
+	Ahead time.Duration `json:"ahead,omitempty"`
+
 	// These are the asker's monotonic clock, before it asked and once it had the answer.
 	Sent, Arrived time.Duration `json:"-"`
 }
@@ -33,6 +37,11 @@ func (t Testimony) isBefore(origin kv.Timestamp) bool {
 	return origin.Sub(t.origins().latest) > MaxStep
 }
 
+// confirms reports whether the witness has watched a time, and has no doubt left from before it was Witnessed.
+func (t Testimony) confirms(origin kv.Timestamp) bool {
+	return t.Watched && t.Doubt <= MaxStep && t.origins().allows(origin)
+}
+
 // A Round is the answers to one round of questions.
 type Round struct {
 	Answers  []Testimony
@@ -41,7 +50,8 @@ type Round struct {
 
 // Testify returns what to tell another cell, given the cell time.
 func (p *Published) Testify(now kv.Timestamp) Testimony {
-	return Testimony{Time: now, Watched: p.outside.watched.Load(), Steady: p.outside.steady.Load()}
+	o := &p.outside
+	return Testimony{Time: now, Watched: o.watched.Load(), Steady: o.steady.Load(), Doubt: time.Duration(o.doubt.Load()), Ahead: time.Duration(o.ahead.Load())}
 }
 
 // WantsWitnesses reports whether the node should ask other cells for the time, and give their answers to Judge.
@@ -60,10 +70,14 @@ func (c *Clock) Judge(round Round) {
 	if len(round.Answers) == 0 || !c.WantsWitnesses() {
 		return
 	}
-	if c.holdsStepBack() && c.judgeStepBack(round.Answers) {
+	if c.holdsStepBack() && c.judgeStepBack(round.Answers) && c.trust.standing == Witnessed {
 		return
 	}
 	own, t := c.currentOrigin(), &c.trust
+	wasWitnessed, doubted := t.standing == Witnessed, kv.Timestamp(0)
+	if c.Doubt() > MaxStep {
+		doubted = own.Add(c.Doubt())
+	}
 	answers := slices.DeleteFunc(slices.Clone(round.Answers), func(w Testimony) bool {
 		return !w.Steady && !w.origins().allows(own) && w.isBefore(t.stored) // This cell has been past it.
 	})
@@ -106,20 +120,50 @@ func (c *Clock) Judge(round Round) {
 			verdict = refuted
 		}
 	}
+	if !wasWitnessed && t.standing != Unconfirmed {
+		c.keepDoubt(doubted, Round{Answers: answers, Complete: round.Complete})
+	}
+	if c.holdsStepBack() {
+		verdict = refuted
+	}
 	if t.held != 0 {
 		t.hold(t.held, verdict)
 	}
 	c.publishTrust()
 }
 
+// keepDoubt stops cells that are in doubt from confirming each other's time. It is given the latest origin that the node had thought
+// possible, if it was in doubt. A doubt spreads and lasts, until a witness confirms the time, or everybody has answered and no
+// clocks show a later one.
+func (c *Clock) keepDoubt(doubted kv.Timestamp, round Round) {
+	own, shown := c.currentOrigin(), c.trust.held
+	for _, w := range round.Answers {
+		if w.confirms(own) {
+			return
+		}
+		shown = max(shown, w.origins().earliest.Add(w.Ahead))
+		if w.Doubt > MaxStep {
+			doubted = max(doubted, w.origins().earliest.Add(w.Doubt))
+		}
+	}
+	latest := shown
+	if !round.Complete {
+		latest = max(shown, doubted)
+	}
+	if min(doubted, latest).Sub(own) > MaxStep {
+		c.trust.standing, c.trust.fleet = Accepted, latest
+	}
+}
+
 // judgeStepBack keeps the node's time if more of the other cells' clocks agree with it than with this cell's, and reports
 // that it has. Otherwise the node follows its clocks. So a fleet that was ahead goes back once all its clocks are put right.
+// Clocks that are later than the node's time count for it too, while their cell is in doubt.
 func (c *Clock) judgeStepBack(answers []Testimony) (kept bool) {
 	backingByClocks := func(origin kv.Timestamp) (b backing) {
 		for _, w := range answers {
 			if w.origins().allows(origin) && w.Steady {
 				b.steady++
-			} else if w.origins().allows(origin) && !w.Watched {
+			} else if w.origins().allows(origin) && (!w.Watched || w.Ahead > 0 && origin == c.currentOrigin()) {
 				b.cells++
 			}
 		}

@@ -172,13 +172,14 @@ func appendClock(b []byte, m *celltime.Message) []byte {
 	b = codec.AppendInt(b, m.Held)
 	b = codec.AppendInt(b, m.Wall)
 	b = codec.AppendInt(b, m.CellTime)
+	b = codec.AppendInt(b, m.Doubt)
 	return codec.AppendUint(b, uint64(m.Standing)<<1|codec.Flag(m.Urgent, 1))
 }
 
 func readClock(r *codec.Reader) *celltime.Message {
 	m := &celltime.Message{
 		Stamp: r.Word(), Echo: r.Word(), Held: time.Duration(r.Int()),
-		Wall: kv.Timestamp(r.Int()), CellTime: kv.Timestamp(r.Int()),
+		Wall: kv.Timestamp(r.Int()), CellTime: kv.Timestamp(r.Int()), Doubt: time.Duration(r.Int()),
 	}
 	bits := r.UintUpTo(uint64(celltime.Witnessed)<<1 | 1)
 	m.Standing, m.Urgent = celltime.Standing(bits>>1), bits&1 != 0

@@ -49,7 +49,7 @@ var (
 		{Snapshot: &snapshot.Message{Step: snapshot.Offer, Transfer: 1, Size: 7, Needed: true, State: &store.State{Range: sampleRange, Index: 5, Term: 3}}},
 		{Range: 9, Notice: &Notice{Testimony: &rejoin.Testimony{Range: &sampleRange, Proposed: []cell.Range{sampleRange}, Last: raftlog.Position{Term: 3, Index: 5}, Sound: true}}},
 		{Range: 9, Notice: &Notice{Digest: &consistency.Digest{Index: 5, Sum: 1<<64 - 1}}},
-		{Clock: &celltime.Message{Stamp: 1<<64 - 1, Echo: 2, Held: -3, Wall: 4, CellTime: 5, Standing: celltime.Witnessed, Urgent: true}},
+		{Clock: &celltime.Message{Stamp: 1<<64 - 1, Echo: 2, Held: -3, Wall: 4, CellTime: 5, Doubt: 6, Standing: celltime.Witnessed, Urgent: true}},
 		{Delays: &sickness.Message{Delays: sickness.Delays{1, 2, 0, 3, 7, 8}, Sent: 4, Echo: 5, Held: 6}},
 		{Range: 9, Notice: &Notice{Missing: 1}},
 		{Range: 9, Notice: &Notice{Dropped: &sampleRange}},

@@ -86,7 +86,7 @@ func (h *Host) receiveClock(from cell.NodeID, m celltime.Message) {
 // its permits and its lags, and would act on them as soon as a Raft message allowed that. Any leader may hold permits,
 // or run an actor that states a lag. A connection that outlasts the
 // freeze delivers the heartbeats first. A new connection need not, since its first frames may have been lost.
-// See journal/901-the-time-comes-before-a-commit.md.
+// See journal/bugs/901-the-time-comes-before-a-commit.md.
 func (h *Host) needsPeersTime(id cell.RangeID) bool {
 	s := h.roster.byID[id]
 	if s == nil {

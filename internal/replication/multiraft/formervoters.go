@@ -14,9 +14,9 @@ import (
 // A voter that was away while its range left it may have the last copy of some writes, if the range has lost its disks
 // since. So at first it only stops, and the node answers for it as for any replica that has left, but its data and
 // its log stay. They are erased once a voter shows a later copy, which usually takes one round trip. Until then an
-// operator's trust starts it again. Nothing of this is on disk, so after a restart it learns anew that it has left. See journal/1419.
+// operator's trust starts it again. Nothing of this is on disk, so after a restart it learns anew that it has left. See journal/bugs/1419.
 //
-// A learner that was away is kept in the same way, and counts as a former voter here. See journal/1961.
+// A learner that was away is kept in the same way, and counts as a former voter here. See journal/bugs/1961.
 // Only an adoption starts it again.
 
 // askForLaterCopyEvery is the time between a former voter's questions.

@@ -17,7 +17,7 @@ func (h *Host) namedSince(m *cell.Map) (version uint64, named bool) {
 
 // isFirstHolder reports whether no process of this node can have taken part in a range. That is so if its table was laid
 // out while the map named this process, because whoever has such a map reads nothing from the node's earlier ones.
-// See journal/5360.
+// See journal/bugs/5360.
 func (h *Host) isFirstHolder(r cell.Range) bool {
 	if _, held := h.roster.ended[r.ID]; held || h.firstNamedIn == nil {
 		return false

@@ -8,7 +8,7 @@ import (
 )
 
 // This file has the limits that hold for all of a node's replicas together. Each range has limits of its own too, but
-// a node may have hundreds of ranges, and one fault often fills the queues of them all at once. docs/limits.md lists
+// a node may have hundreds of ranges, and one fault often fills the queues of them all at once. docs/reference/limits.md lists
 // every queue and backlog.
 
 // These are the limits of a Host that is given none. They equal those of a node with the default --memory.

@@ -11,7 +11,7 @@ import (
 //
 // Its data and its log stay, since the metadata range's later disks may yet be put back. It is erased only once an operator
 // has forgotten its checkpoint, or the map has given its keys or its ID to another range. Nothing of this is on disk, so after a
-// restart it waits for a confirmed map like any replica, and is then found again. See journal/5085.
+// restart it waits for a confirmed map like any replica, and is then found again. See journal/bugs/5085.
 
 // noteTables remembers the rows under which the replicas here were made. A map that is not confirmed replaces none.
 func (h *Host) noteTables(m *cell.Map) {

@@ -103,7 +103,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 		s.Step(m)
 		s.wake = 0
 	case buried && tombstone.Dropped(sender) && tombstone.Generation > to.Added():
-		// A sender that knows of a later replica here is not behind. Its range has gone on after a trust. See journal/1406.
+		// A sender that knows of a later replica here is not behind. Its range has gone on after a trust. See journal/bugs/1406.
 		h.notify(from, id, message.Notice{Dropped: &tombstone})
 	case m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat:
 		h.ledAt[id] = h.now.Mono

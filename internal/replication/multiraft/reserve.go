@@ -12,7 +12,7 @@ import (
 // sends them again.
 //
 // A backlog, which is entries that were committed without this node, must never make its log wait for space. The node
-// could then neither vote nor answer a restarted peer, and that peer may be all that its ranges lack. See journal/2741.
+// could then neither vote nor answer a restarted peer, and that peer may be all that its ranges lack. See journal/bugs/2741.
 func (h *Host) admitToReserve(m *pb.Message) bool {
 	if !replica.Needed(m) {
 		return false

@@ -12,7 +12,7 @@ import (
 
 // A snapshot from after a split has fewer keys than a replica that missed the split, and erases the rest. That may be the
 // last copy of the part that split off. So the node declines the snapshot until it has been shown a later copy of those
-// keys, or is ordered to revive the lost part from them. See journal/1417.
+// keys, or is ordered to revive the lost part from them. See journal/bugs/1417.
 
 const (
 	// evidenceLasts is how long an offer or an order counts. Both are repeated far more often.

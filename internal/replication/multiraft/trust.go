@@ -49,7 +49,7 @@ func (h *Host) mapForbidsServing(s *seat) bool {
 
 // awaitsMap reports whether a range has been trusted, and the node's map does not yet show that all its keys are still
 // its own. It may have missed a split, and then another range serves some of them, or has a later copy. The controller
-// records the trust only once the range has repeated such splits. See journal/1271.
+// records the trust only once the range has repeated such splits. See journal/bugs/1271.
 //
 // The whole range waits, because a scan or a stream that begins at one of its own keys would go on into the others.
 func (h *Host) awaitsMap(s *seat) bool {
@@ -65,7 +65,7 @@ func (h *Host) awaitsMap(s *seat) bool {
 }
 
 // missedSplit reports whether the controller's map has a split that a replica lacks. A leader is in that state for long
-// only if most of its range's disks have gone back, and it must not serve keys that another range has. See journal/1401.
+// only if most of its range's disks have gone back, and it must not serve keys that another range has. See journal/bugs/1401.
 func (h *Host) missedSplit(s *seat) bool {
 	own := s.Range()
 	if h.confirmed == nil {
@@ -77,7 +77,7 @@ func (h *Host) missedSplit(s *seat) bool {
 
 // missedMove reports whether the controller's map has a later generation than a replica, in the replica's trust epoch or
 // a later one. A leader is in that state for long only if its range has gone back without starting an epoch. It must not
-// serve, because a disk with the move could return and overwrite its log. See journal/1980.
+// serve, because a disk with the move could return and overwrite its log. See journal/bugs/1980.
 func (h *Host) missedMove(s *seat) bool {
 	own := s.Range()
 	latest := mapped(h.confirmed, own.ID, own.Bounds)
@@ -86,7 +86,7 @@ func (h *Host) missedMove(s *seat) bool {
 }
 
 // trustSoundLaggards starts a trust epoch in the replicas that need one, although they wait for no witness. The controller
-// has a range repeat a split, or takes back its moves, only in an epoch that the map lacks. See journal/1702, 1721 and 1980.
+// has a range repeat a split, or takes back its moves, only in an epoch that the map lacks. See journal/bugs/1702, 1721 and 1980.
 func (h *Host) trustSoundLaggards() {
 	for _, s := range h.roster.snapshot() {
 		if h.isStranded(s) {
@@ -112,7 +112,7 @@ func (h *Host) isStranded(s *seat) bool {
 }
 
 // forgetMovesThatWereGivenUp removes the tombstone of each replica that the controller's map names again after a trust.
-// The replica's old log has to go first, or a new copy would repeat the move from it. See journal/1402.
+// The replica's old log has to go first, or a new copy would repeat the move from it. See journal/bugs/1402.
 func (h *Host) forgetMovesThatWereGivenUp() {
 	for _, old := range h.formerVoters() {
 		id := old.Range().ID
@@ -141,7 +141,7 @@ func (h *Host) isNamedAgain(id cell.RangeID) bool {
 }
 
 // discardLostLearner erases a learner that was added in writes which an operator gave up. It leaves no tombstone, because
-// the range will give out the same generations and replica IDs again. See journal/1821.
+// the range will give out the same generations and replica IDs again. See journal/bugs/1821.
 func (h *Host) discardLostLearner(s *seat, order cell.Order) {
 	own := s.Range()
 	isLost := own.Generation == order.Generation && s.StatusReport().LoggedEpoch < order.DiscardBefore
@@ -154,7 +154,7 @@ func (h *Host) discardLostLearner(s *seat, order cell.Order) {
 }
 
 // remindTrustedLearners repeats what the controller's map says of them. A trusted replica believes that it was dropped only
-// after a minute of such claims. A voter draws them with its pre-votes, but a learner sends nothing. See journal/1861.
+// after a minute of such claims. A voter draws them with its pre-votes, but a learner sends nothing. See journal/bugs/1861.
 func (h *Host) remindTrustedLearners() {
 	if h.confirmed == nil || h.replaying {
 		return

@@ -13,7 +13,7 @@ import (
 // An attempt may be ended after giveUp, and its dedup record does not name its entry. If each retry waited for the
 // range's latest entry, none could succeed in a busy range whose standby is more than giveUp behind. Forgetting a write
 // is safe, because its next retry then waits for the latest entry, and is remembered again. That is what a new leader
-// does. See journal/1041-writes-that-wait-for-a-standby-that-is-behind.md.
+// does. See journal/bugs/1041-writes-that-wait-for-a-standby-that-is-behind.md.
 type awaitedEntries struct {
 	clocks  map[writeID]kv.Timestamp // Each is no earlier than the entry in which the write last took effect.
 	sweptAt time.Duration

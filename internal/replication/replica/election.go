@@ -45,7 +45,7 @@ const maxBackoff = 500 * time.Millisecond
 
 const (
 	// Every answer in an election waits for a sync that is under way, and then for its own. So where the disks are slow,
-	// a campaign is repeated only after between one and two times this many syncs. See journal/1001.
+	// a campaign is repeated only after between one and two times this many syncs. See journal/bugs/1001.
 	syncsPerAnswer = 2
 
 	// slowSync is the least sync that counts as slow. The usual backoffs soon outgrow a shorter one.

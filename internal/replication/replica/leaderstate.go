@@ -317,7 +317,8 @@ func (r *Replica) SnapshotSent(to cell.ReplicaID, unwanted bool) {
 }
 
 func (t *leaderState) statusReport(s *cell.ReplicaStatusReport) {
-	s.Commands, s.LoadMiddle = t.load.commands, t.load.middle(t.replica.state.Range.Bounds)
+	s.Commands, s.Streamed = t.load.commands, t.load.streamed()
+	s.LoadMiddle = t.load.middle(t.replica.state.Range.Bounds)
 	s.Stalled = t.stalled()
 	s.RefusesWrites = t.full()
 	if size := t.replica.state.Meta.Span.Backlog.Size(); size > largeBacklog {

@@ -10,7 +10,7 @@ import (
 
 // This file parks the requests that have run, and whose answers must wait for long: for a standby, a brake or a slow
 // commit. A parked request keeps only its answer, in a share of memory of its own, so it gets no other request refused.
-// That lets it wait for as long as its caller does. See journal/5320-slow-writes-wait-for-their-deadlines.md.
+// That lets it wait for as long as its caller does. See journal/bugs/5320-slow-writes-wait-for-their-deadlines.md.
 
 const (
 	// maxPatience bounds how long an answer is kept for a caller that may have left.

@@ -26,7 +26,7 @@ func (r *Replica) MarkRefilled() {
 func (r *Replica) Refilled() bool { return r.refilled || r.unmarking }
 
 // unmark removes the mark. Until the log is synced, a crash would make the replica a blank again, so until then it
-// ignores Raft and reports that it is recovering. An operator might otherwise replace the next disk. See journal/2360.
+// ignores Raft and reports that it is recovering. An operator might otherwise replace the next disk. See journal/bugs/2360.
 func (r *Replica) unmark() {
 	r.refilled = false
 	r.unmarking = true
@@ -121,7 +121,7 @@ func (t *leaderState) stopAwaitingRefill(id cell.ReplicaID) {
 }
 
 // awaitsRefill reports whether a voter that is to stay is empty, and can be sent a snapshot. If the outgoing voter left
-// meanwhile, one more lost disk would stop the range, where refill could have saved it. See journal/5364.
+// meanwhile, one more lost disk would stop the range, where refill could have saved it. See journal/bugs/5364.
 func (t *leaderState) awaitsRefill() bool {
 	r := t.replica
 	return slices.ContainsFunc(r.state.Range.With(cell.Voter, cell.Incoming), func(id cell.ReplicaID) bool {
@@ -143,7 +143,7 @@ func (t *leaderState) awaitsRefill() bool {
 // that leaves the joint configuration, then the new voters have never committed anything by themselves.
 //
 // The new replica is trusted no more than any old disk: it stays mute until package rejoin has heard from its peers.
-// See journal/582, and proposeBarrier for the other half of the argument.
+// See journal/bugs/582, and proposeBarrier for the other half of the argument.
 func (r *Replica) refill() {
 	answers := &r.election.answers
 	if len(answers.lost) == 0 || !r.state.Range.Joint() {

@@ -20,7 +20,7 @@ import (
 // follower, and refuses clients' writes meanwhile, which keeps those entries few.
 //
 // Only the leader can decide this. The follower may hear a peer that has space, although that peer is cut off from the
-// leader or its disk hangs. See journal/1100.
+// leader or its disk hangs. See journal/bugs/1100.
 
 const (
 	// A voter is overdue if it lacks an entry that has been uncommitted for overdueAfter. That is longer than a slow
@@ -40,7 +40,7 @@ const farBehind = 1 << 20
 func Needed(m *pb.Message) bool { return markNeeded.isOn(m) }
 
 // FarBehind reports whether needed entries leave their follower far behind. A depleted follower drops those. If it used up
-// its reserve on them, it could neither vote nor answer a restarted peer, which may be all that the range lacks. See journal/2741.
+// its reserve on them, it could neither vote nor answer a restarted peer, which may be all that the range lacks. See journal/bugs/2741.
 func FarBehind(m *pb.Message) bool { return markFarBehind.isOn(m) }
 
 // A commitWatch times the commits of a range.
@@ -135,7 +135,7 @@ func (t *leaderState) livesOnReserve() bool { return t.hasExhaustedVoter() && t.
 
 // A node that has used up its reserve stops all its ranges, and their reads. So once the reserve is nearly gone, a leader
 // has a ration of entries, which is enough to start a new scheduler. After that it refuses whatever could make entries
-// without end, unless a drain or a failover needs it. See journal/1311.
+// without end, unless a drain or a failover needs it. See journal/bugs/1311.
 const (
 	ration = 128 << 10
 

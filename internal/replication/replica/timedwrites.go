@@ -16,7 +16,7 @@ import (
 // it has proposed by then cannot be taken back. So the leader first has a majority answer a ReadIndex that it began after
 // the write arrived. Those answers come behind the peers' heartbeats (see multiraft.Host.needsPeersTime), so by then the
 // lease clock has counted any freeze from before the write. If there was one, the write also waits for the cell time.
-// See journal/940-a-frozen-leader-trusts-its-permits.md and journal/1148-a-woken-leader-shortens-a-ttl.md.
+// See journal/bugs/940-a-frozen-leader-trusts-its-permits.md and journal/bugs/1148-a-woken-leader-shortens-a-ttl.md.
 
 // timedWrites are the requests that wait for that round trip, in the order of their arrival.
 type timedWrites struct {

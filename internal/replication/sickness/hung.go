@@ -37,7 +37,7 @@ func (d *Detector) NoteDiskWaits(now time.Duration, waits DiskWaits, leeway time
 func (w DiskWaits) Hung(leeway time.Duration) bool { return max(w.Log, w.Store)-leeway >= hungAfter }
 
 // longestLeadersWait gives peers that are as slow the time to say that they are sick too. It leaves time for a transfer
-// within the 2 s for which a hung disk may stall a range. See journal/1580.
+// within the 2 s for which a hung disk may stall a range. See journal/bugs/1580.
 const longestLeadersWait = 1500 * time.Millisecond
 
 // TooLongToLead reports whether either wait is so long that any fit peer should take over, whatever its syncs were like.
@@ -69,7 +69,7 @@ func (d *Detector) judgeWait(now time.Duration, resource Resource, wait time.Dur
 }
 
 // IsNoWorseThan reports whether this node is sick only for a long wait, during which a peer had about as long a sync. Such
-// a peer looks well for a moment before and after this node does, but would be no better a leader. See journal/1571.
+// a peer looks well for a moment before and after this node does, but would be no better a leader. See journal/bugs/1571.
 func (d *Detector) IsNoWorseThan(node cell.NodeID, now time.Duration) bool {
 	p := d.findPeer(node)
 	return p != nil && p.wasAsSlow && now < d.hungUntil && now >= d.probation.end

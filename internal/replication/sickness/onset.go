@@ -14,7 +14,7 @@ const onsetTime = 480 * time.Millisecond
 //
 // The loss that makes round trips slow also holds up the peers' measurements and reports. When it begins on all links
 // at once, the peers therefore look healthy for a while. So a full bucket is a verdict only once most peers have been
-// heard from after onsetTime, and still report fast links. See journal/852-packet-loss-that-begins-everywhere.md.
+// heard from after onsetTime, and still report fast links. See journal/bugs/852-packet-loss-that-begins-everywhere.md.
 type onset struct {
 	began        time.Duration // When the first slow round trip of the spell began.
 	awaitsReport bool          // The bucket has filled.

@@ -42,6 +42,7 @@ type peer struct {
 	heardAt    time.Duration
 	delays     Delays
 	roundTrips recentMax
+	spells     [cpuResources]spells
 	wasAsSlow  bool // During the latest wait that made this node sick. See IsNoWorseThan.
 
 	echo        time.Duration // For the next Message to it.

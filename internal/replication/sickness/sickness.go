@@ -8,7 +8,8 @@
 // probation, which doubles each time that it relapses.
 //
 // The rule has three consequences:
-//   - When all nodes are slow together, none is sick, because no peer is faster.
+//   - When all nodes are slow together, none is sick, because no peer is faster. Nor is one when they are short of CPU
+//     by turns.
 //   - A single hiccup does not fill the bucket, however long it is.
 //   - A node that is slow from its own load is not sick. Moving its ranges would only move the load, and the next node
 //     would pass them on in turn. So windows in which the node used most of its processors do not count, and a sync
@@ -42,6 +43,9 @@ const (
 
 	resourceCount
 )
+
+// cpuResources is how many of the first Resources are waits for a processor.
+const cpuResources = RunQueue + 1
 
 // causes has the name that users see for each Resource.
 var causes = [resourceCount]cell.Sickness{
@@ -195,6 +199,9 @@ func (d *Detector) Advance(now, usualRTT time.Duration) {
 	d.stalls.advance(now, stallMemory)
 	for _, p := range d.peers {
 		p.roundTrips.advance(now, linkMemory)
+		for resource := range p.spells {
+			p.spells[resource].note(now, p.delays[resource])
+		}
 	}
 }
 
@@ -210,6 +217,8 @@ type measurement struct {
 	// the process has hardly run for two windows in a row. In the second case a loaded node falls behind so fast that it
 	// would refuse requests before five windows had passed. See journal/680.
 	severe bool
+
+	hardlyRuns bool // The second case. No spell of the peers' excuses that.
 }
 
 // measurements sums up the window that has just ended. Those of the CPU come last, so that it is the reason which is
@@ -244,8 +253,11 @@ func (d *Detector) measurements(now time.Duration) (all []measurement) {
 		all = append(all, measurement{resource: RunQueue, delay: queueDelay, ownLoad: saturated})
 	}
 	if hasTimer {
-		severe := w.longestTimerDelay >= windowLength || w.mostlyStopped() && d.previous.mostlyStopped()
-		all = append(all, measurement{resource: Timer, delay: timerDelay, ownLoad: backlogged, severe: severe})
+		hardlyRuns := w.mostlyStopped() && d.previous.mostlyStopped()
+		all = append(all, measurement{
+			resource: Timer, delay: timerDelay, ownLoad: backlogged,
+			severe: hardlyRuns || w.longestTimerDelay >= windowLength, hardlyRuns: hardlyRuns,
+		})
 	}
 	return all
 }
@@ -259,6 +271,9 @@ func (d *Detector) judge(now time.Duration, m measurement) {
 
 	bucket := &d.buckets[m.resource]
 	peersDelay, hasPeers := d.peersDelay(m.resource)
+	if !m.hardlyRuns {
+		peersDelay = max(peersDelay, d.commonSpell(m.resource))
+	}
 	standsOut := hasPeers && m.delay > slowFactor*max(peersDelay, m.localDelay)
 	if !standsOut || m.delay <= d.tolerated(now, m.resource) || m.ownLoad {
 		*bucket = max(0, *bucket-1)

@@ -329,6 +329,58 @@ func TestNoNodeIsSickWhenAllHaveSlowSpellsAtDifferentMoments(t *testing.T) {
 	r.expectEverSick()
 }
 
+// crowdByTurns gives one machine after another busy neighbors, for two seconds each.
+func (r *rig) crowdByTurns(rounds int) {
+	for turn := range rounds * len(r.machines) {
+		r.machines[turn%len(r.machines)].waitPerRun = 2
+		r.run(2 * time.Second)
+		r.heal()
+	}
+}
+
+func TestNodesThatAreShortOfCPUByTurnsStopFallingSickButOneThatLimpsStillDoes(t *testing.T) {
+	limps := []func(*machine){func(m *machine) { starve(nil, m) }, func(m *machine) { m.waitPerRun = 7 }}
+	for _, nodes := range []int{3, 6, 9} {
+		for _, limp := range limps {
+			r := newRig(t, nodes)
+			r.crowdByTurns(2)
+			for _, m := range r.machines {
+				m.wasSick = ""
+			}
+			r.crowdByTurns(10)
+			r.expectEverSick()
+
+			limp(r.machines[0])
+			r.run(800 * ms)
+			r.expectEverSick(cell.ShortOfCPU)
+		}
+	}
+}
+
+func TestANodeThatHardlyRunsIsSickThoughItsPeersHaveLatelyBeenAsSlow(t *testing.T) {
+	r := newRig(t, 3)
+	for _, m := range r.machines[1:] {
+		starve(r, m)
+	}
+	r.run(3 * time.Second)
+	r.heal()
+	r.run(time.Second)
+	starve(r, r.machines[0])
+	r.run(800 * ms)
+	r.expectEverSick(cell.ShortOfCPU)
+}
+
+func TestThePeersSpellsAreForgotten(t *testing.T) {
+	r := newRig(t, 3)
+	r.crowdByTurns(2)
+	r.run(2*spellMemory + time.Second)
+	r.machines[0].waitPerRun = 2
+	r.run(800 * ms)
+	if got := r.machines[0].Sickness(r.now); got != cell.ShortOfCPU {
+		t.Errorf("the verdict is %q", got)
+	}
+}
+
 func TestLargeWritesAreNotASlowDisk(t *testing.T) {
 	r := newRig(t, 3)
 	r.machines[0].syncTime = 80 * ms

@@ -29,7 +29,7 @@ import (
 //
 // A peer that is paused or overloaded stops progress too, and so does a narrow link. Copies would only add to their load,
 // so a conversation is slow to hedge until it has evidence of loss: one connection is still stalled well after another has
-// returned a later ping. See journal/1860-a-lossy-link-stalls-the-majority-that-is-left.md.
+// returned a later ping. See journal/bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md.
 
 // A hedgePolicy says how readily a conversation changes its connection.
 type hedgePolicy struct {

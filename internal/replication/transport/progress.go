@@ -15,7 +15,7 @@ const (
 )
 
 // A progressReader reports that a large frame is still arriving. The peer's heartbeats wait behind that frame, so on a
-// slow link the peer would otherwise seem silent. See journal/1003.
+// slow link the peer would otherwise seem silent. See journal/bugs/1003.
 type progressReader struct {
 	reader   io.Reader
 	progress func()

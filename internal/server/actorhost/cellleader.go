@@ -33,7 +33,7 @@ func (c *cellLeader) add(a servant, err error) error {
 	}
 	c.agents = append(c.agents, a)
 	for name, method := range a.Methods() {
-		if c.methods[name] != nil { // The agents share one address. See journal/2383-two-methods-had-one-name.md.
+		if c.methods[name] != nil { // The agents share one address. See journal/bugs/2383-two-methods-had-one-name.md.
 			panic(fmt.Sprintf("two agents serve the method %q", name))
 		}
 		c.methods[name] = method

@@ -114,6 +114,8 @@ type Jobs struct {
 	// These have an event run on the goroutine of the node's Schedulers or of its Host, in order, and then a Run. They do not wait.
 	PostToSchedulers func(event func(*Schedulers))
 	PostToHost       func(event func())
+
+	NoTasks bool // Another node of the same machine runs them. This one can still be a scheduler.
 }
 
 // A Host is not safe for concurrent use. Call Run after any other method.
@@ -157,7 +159,7 @@ func New(config Config) *Host {
 		l.root.Go(l.keepFetching)
 		l.root.Go(l.leases.run)
 	}
-	if jobs := config.Jobs; jobs != nil && config.Cell != fleet.DirectoryCell {
+	if jobs := config.Jobs; jobs != nil && !jobs.NoTasks && config.Cell != fleet.DirectoryCell {
 		l.nodeAgent = nodeagent.New(nodeagent.Config{Cell: config.Cell, Node: jobs.Node, NodeID: jobs.NodeID, Token: jobs.Token, Runner: jobs.Runner})
 		l.root.Go(l.nodeAgent.Run)
 	}

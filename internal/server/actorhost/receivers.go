@@ -127,7 +127,7 @@ func (r *Receivers) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 }
 
 // mayHaveShownExpired reports whether a read of an earlier standby may have found one of some items expired. No watermark
-// covers that. See journal/5506-a-new-standby-showed-an-expired-key.md.
+// covers that. See journal/bugs/5506-a-new-standby-showed-an-expired-key.md.
 func mayHaveShownExpired(t *actor.Task, fresh stream.Freshness, items []kv.Item) bool {
 	shown := min(fresh.ShownExpired, t.Wall())
 	return slices.ContainsFunc(items, func(item kv.Item) bool { return item.Expires != 0 && item.Expires <= shown })

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -25,6 +26,7 @@ func (d *Server) backupRoutes() []adminapi.Route {
 	return []adminapi.Route{
 		backup.MethodLayout.Serve(d.layout),
 		backup.MethodStep.ServeUpTo(backup.MaxStepSize, d.step),
+		backup.MethodChanges.Serve(d.changes),
 		backup.MethodBegin.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
 		backup.MethodEnd.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
 		backup.MethodUploadPiece.Serve(func(ctx context.Context, req backup.PieceRequest) (backup.Piece, error) {
@@ -133,18 +135,38 @@ func divide(p backup.Part, ranges []keyspace.Bounds) (parts []backup.Part) {
 }
 
 func (d *Server) step(ctx context.Context, req backup.StepRequest) (reply backup.StepReply, err error) {
-	table := req.Step.Bounds.Table
-	if _, addrs := d.Resolve(req.Cell); d.alone() && req.Cell != d.cfg.Name || table == cell.GroupTable || table == fleet.StreamTable || fleet.IsSystem(table) {
-		return reply, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup is only of the fleet's tables of keys")
-	} else if len(addrs) == 0 {
-		return reply, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "this node has not heard of a cell named %q", req.Cell)
+	if req.Restores() && !access.From(ctx).May(adminapi.NeedAdmin) {
+		return reply, adminapi.Errorf(adminapi.Refused, kv.Forbidden.String(), "only an admin may restore a backup")
 	}
-	result := d.cfg.Transfer(ctx, req.Cell, req.Step.Command(req.Rows), stepTimeout)
-	if err := failureOf(result); err != nil {
+	result, err := d.transfer(ctx, req.Cell, req.Step.Command(req.Rows))
+	if err == nil {
+		reply.Data, err = eval.ParseAnswer(result, &reply.Report)
+	}
+	return reply, err
+}
+
+func (d *Server) changes(ctx context.Context, req backup.ChangesRequest) (reply backup.ChangesReply, _ error) {
+	cmd, err := req.Command()
+	if err != nil {
 		return reply, err
 	}
-	reply.Data, err = eval.ParseAnswer(result, &reply.Report)
+	result, err := d.transfer(ctx, req.Home.Cell, cmd)
+	if len(result.Items) == 1 {
+		reply.Answer = result.Items[0].Value
+	}
 	return reply, err
+}
+
+// transfer sends a backup's command to a range of users' keys.
+func (d *Server) transfer(ctx context.Context, cellName string, cmd kv.Command) (result kv.Result, _ error) {
+	table := cmd.Table
+	if _, addrs := d.Resolve(cellName); d.alone() && cellName != d.cfg.Name || table == cell.GroupTable || table == fleet.StreamTable || fleet.IsSystem(table) {
+		return result, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup is only of the fleet's tables of keys")
+	} else if len(addrs) == 0 {
+		return result, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "this node has not heard of a cell named %q", cellName)
+	}
+	result = d.cfg.Transfer(ctx, cellName, cmd, stepTimeout)
+	return result, failureOf(result)
 }
 
 func failureOf(result kv.Result) error {

@@ -164,7 +164,7 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 
 func (d *Server) refuseAlone(w http.ResponseWriter, _ *http.Request) {
 	adminapi.Respond(w, nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so it has no spans and no standbys", d.cfg.Name).
-		Advise("A fleet of many cells needs a directory; see docs/cells.md."))
+		Advise("A fleet of many cells needs a directory; see docs/concepts/cells.md."))
 }
 
 // knownMap returns the newest of all that the node and the server have heard.
@@ -283,7 +283,7 @@ func relay[Request, Reply any](d *Server, from adminapi.Method[Request, Reply], 
 
 // forget also shuts out a cell that it retires, whose disks may now be in anybody's hands.
 func (d *Server) forget(ctx context.Context, req adminapi.ForgetRequest) (adminapi.Forgotten, error) {
-	forgotten, err := direct[adminapi.Forgotten](ctx, d, actor.Timeout, directory.MethodForget, req)
+	forgotten, err := direct[adminapi.Forgotten](ctx, d, directory.ForgetTimeout, directory.MethodForget, req)
 	if err == nil && forgotten.Retired && forgotten.CellID != "" && d.cfg.ShutOutCell != nil {
 		d.cfg.ShutOutCell(ctx, forgotten.CellID)
 	}

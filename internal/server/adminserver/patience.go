@@ -9,7 +9,7 @@ import (
 )
 
 // A patience decides how long one status waits for each cell. An operator needs status most when a cell is down, so
-// the wait is short, unless somebody has just heard from the cell. See journal/1243-status-across-a-saturated-link.md.
+// the wait is short, unless somebody has just heard from the cell. See journal/bugs/1243-status-across-a-saturated-link.md.
 type patience struct {
 	began        time.Time
 	inquiry      *delayed

@@ -20,8 +20,8 @@ var (
 	restoredKey  = []byte("{restore}last")
 )
 
-// maxBackupID keeps a manifest from swelling the fleet's map.
-const maxBackupID = 64
+// maxBackupID keeps a manifest from swelling the fleet's map. A restore adds its moment and two tables' names to the ID.
+const maxBackupID = 512
 
 func (d *Server) onRestoreRows(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
 	keeper := fleet.DirectoryCell

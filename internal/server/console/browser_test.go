@@ -188,10 +188,18 @@ func TestNoNameIsTakenForMarkup(t *testing.T) {
 	s.jobs[0].Reason, s.jobs[0].Spec.Command = x, []string{x}
 	s.loans, s.events = []adminapi.Loan{{Name: x, From: x, WaitsFor: x}}, []adminapi.Event{{Actor: x, Action: x, Subject: x, Detail: x, Outcome: x}}
 	s.teams = adminapi.QuotaList{Quotas: []adminapi.QuotaUse{{Quota: adminapi.Quota{Team: x}}}, Silent: []string{x}}
+	s.status.Directory, s.status.Spans = &adminapi.DirectoryStatus{Quorum: true}, []adminapi.SpanStatus{{Table: x, Keeper: x}}
+	s.status.Policy = &adminapi.Policy{State: x, By: x, Expires: time.Now(), Holds: []adminapi.PolicyHold{{Cell: x, Reason: "`cellstone " + x + "`"}}}
+	s.status.ClosedShards = []adminapi.ShardStatus{{Inventory: x, Shard: "a b'c/0", State: adminapi.ShardClosed, DroppedIn: x}}
+	s.tables = []adminapi.TableSpec{{Name: x, WaitRemote: true}, {Name: x + ":carts"}}
 
 	b, quoted := serve(t, s), regexp.QuoteMeta(x)
-	for _, panel := range []string{"#verdict", "#problems", "#cells", "#streams", "#ranges", "#jobs", "#teams", "#loans", "#events"} {
+	for _, panel := range []string{"#verdict", "#problems", "#cells", "#streams", "#ranges", "#jobs", "#teams", "#loans", "#events", "#inventories", "#keepers", "#order"} {
 		b.awaitText(panel, quoted)
+	}
+	command := b.read("#inventories .typed", "e.textContent")
+	if out, err := exec.Command("sh", "-c", `cellstone() { printf %s "$3$4"; }; `+command).Output(); string(out) != x+"a b'c" {
+		t.Errorf("in a shell, %s is given %q, %v", command, out, err)
 	}
 	for link, detail := range map[string]string{".cell": "#detail td", "#problems a": "#detail td", "#jobs a": "#detail .output"} {
 		b.click(link)

@@ -42,6 +42,7 @@ func URL(base, token string) string {
 type console struct {
 	ctx             context.Context
 	node            adminapi.Client
+	name            string // The node's, as CELL/NODE.
 	watch           watch
 	fleet           *feed[fleetView]
 	jobs, explained *feed[jobsView]
@@ -49,13 +50,14 @@ type console struct {
 }
 
 // Handle adds the page and its feeds to mux, to last until ctx ends. They show what
-// one node says of its fleet. The caller checks the token.
-func Handle(ctx context.Context, mux *http.ServeMux, node adminapi.Client) {
-	c := &console{ctx: ctx, node: node, jobViews: jobViews{open: map[subject]*watched{}}}
+// one node, named CELL/NODE, says of its fleet. The caller checks the token.
+func Handle(ctx context.Context, mux *http.ServeMux, name string, node adminapi.Client) {
+	c := &console{ctx: ctx, node: node, name: name, jobViews: jobViews{open: map[subject]*watched{}}}
 	c.fleet, c.jobs = newFeed(ctx, quickly, c.viewFleet), newFeed(ctx, slowly, c.viewJobs)
 	c.explained = newFeed(ctx, slowly, c.explainJobs)
 	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) { servePage(w, http.StatusOK) })
 	mux.Handle("GET "+FeedPath+"fleet", c.fleet)
+	mux.Handle("GET "+FeedPath+"kept", newFeed(ctx, slowly, c.viewKept))
 	mux.Handle("GET "+FeedPath+"teams", newFeed(ctx, slowly, c.viewTeams))
 	mux.Handle("GET "+FeedPath+"loans", newFeed(ctx, slowly, node.Loans))
 	mux.Handle("GET "+FeedPath+"events", newFeed(ctx, slowly, c.viewEvents))
@@ -65,10 +67,11 @@ func Handle(ctx context.Context, mux *http.ServeMux, node adminapi.Client) {
 
 // serveJobs gives reasons only to those who may read a job, since one can quote its spec.
 func (c *console) serveJobs(w http.ResponseWriter, r *http.Request) {
-	if access.From(r.Context()).May(adminapi.NeedJobs) {
-		c.explained.ServeHTTP(w, r)
-	} else {
+	viewer := access.From(r.Context())
+	if !viewer.May(adminapi.NeedJobs) {
 		c.jobs.ServeHTTP(w, r)
+	} else if e, err := c.explained.latest(r.Context()); err == nil {
+		newEdition(e.At, e.Value.explainedTo(viewer.Tables(), viewer.Scope()), e.err).ServeHTTP(w, r)
 	}
 }
 

@@ -25,7 +25,7 @@ func TestManyBrowsersCostTheFleetWhatOneDoes(t *testing.T) {
 			s.status, s.jobs = adminapi.Status{Nodes: nodesOf("a")[:1]}, []adminapi.JobStatus{jobOn("index", "a-n1")}
 			for range 10 {
 				var looking sync.WaitGroup
-				for _, feed := range slices.Repeat([]string{"fleet", "jobs", "loans", "events", "job?name=index"}, browsers) {
+				for _, feed := range slices.Repeat([]string{"fleet", "kept", "jobs", "loans", "events", "job?name=index"}, browsers) {
 					looking.Go(func() { s.get(access.RoleAdmin, feed) })
 				}
 				looking.Wait()
@@ -96,9 +96,12 @@ func TestNoPageQuotesARestrictedJobInAReason(t *testing.T) {
 		if text := s.get(access.RoleJobs, feed); !strings.Contains(text, "cannot fetch") || strings.Contains(text, "hunter2") {
 			t.Errorf("%s gave %s", feed, text)
 		}
-	}
-	if text := s.get(access.RoleAdmin, "job?name=index"); !strings.Contains(text, "files.example/hunter2") {
-		t.Errorf("an admin got %s", text)
+		if text := s.get(access.RoleAdmin, feed); !strings.Contains(text, "files.example/hunter2") {
+			t.Errorf("an admin got %s from %s", text, feed)
+		}
+		if text := s.get(access.RoleJobs, feed); strings.Contains(text, "hunter2") {
+			t.Errorf("after an admin had looked, %s gave %s", feed, text)
+		}
 	}
 }
 

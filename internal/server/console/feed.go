@@ -53,7 +53,8 @@ func (f *feed[T]) latest(ctx context.Context) (*edition[T], error) {
 	if f.last == nil || time.Since(f.last.At) >= f.freshFor {
 		fetching, cancel := context.WithTimeout(f.ctx, fetchTimeout)
 		defer cancel()
-		f.last = newEdition(f.fetch(fetching))
+		value, err := f.fetch(fetching)
+		f.last = newEdition(time.Now(), value, err)
 	}
 	return f.last, nil
 }
@@ -67,8 +68,8 @@ func (f *feed[T]) value(ctx context.Context) (value T, err error) {
 	return e.Value, e.err
 }
 
-func newEdition[T any](value T, err error) *edition[T] {
-	e := &edition[T]{At: time.Now(), Value: value, err: err}
+func newEdition[T any](at time.Time, value T, err error) *edition[T] {
+	e := &edition[T]{At: at, Value: value, err: err}
 	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
 		e.Error = failure.Message
 	} else if err != nil {

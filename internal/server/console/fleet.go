@@ -19,13 +19,16 @@ type fleetView struct {
 	adminapi.Status
 	Samples []sample `json:"samples"`
 	Changes []change `json:"changes"`
+	Self    string   `json:"self"` // The node whose view it is, as CELL/NODE.
+
+	spans []adminapi.SpanStatus // They are too many to send.
 }
 
 // A sample is one point of each chart. Its times are those of the worst cell or
 // stream, and left out if there is nothing to time or nobody can tell.
 type sample struct {
 	At       time.Time        `json:"at"`
-	Requests int              `json:"requests"`
+	Requests *int             `json:"requests,omitempty"` // Nil if no cell reports its load.
 	Refused  int              `json:"refused"`
 	P50Ms    float64          `json:"p50,omitempty"`
 	P99Ms    float64          `json:"p99,omitempty"`
@@ -50,11 +53,13 @@ type watch struct {
 }
 
 func (c *console) viewFleet(ctx context.Context) (fleetView, error) {
-	status, err := c.node.Status(ctx)
+	status, err := c.node.StatusWithSpans(ctx)
 	if err != nil {
 		return fleetView{}, err
 	}
-	return c.watch.see(time.Now(), status), nil
+	view := c.watch.see(time.Now(), status)
+	view.Self, view.spans, view.Spans = c.name, view.Spans, nil
+	return view, nil
 }
 
 // see leaves the views that it has returned before as they were.
@@ -64,15 +69,16 @@ func (w *watch) see(now time.Time, status adminapi.Status) fleetView {
 	if now.Sub(w.at) <= 2*fetchTimeout { // Otherwise there is no saying when they happened.
 		changes = slices.Concat(changes, nodeChanges(now, w.view.Status, status), cellChanges(now, w.view.Status, status))
 	}
-	w.view, w.at = fleetView{status, append(samples, sampleOf(now, status)), changes[max(len(changes)-maxChanges, 0):]}, now
+	w.view, w.at = fleetView{Status: status, Samples: append(samples, sampleOf(now, status)), Changes: changes[max(len(changes)-maxChanges, 0):]}, now
 	return w.view
 }
 
 func sampleOf(now time.Time, status adminapi.Status) sample {
-	s := sample{At: now}
+	s, requests := sample{At: now}, 0
 	for _, c := range status.Cells {
 		if load := c.Load; load != nil {
-			s.Requests, s.Refused = s.Requests+load.AnsweredPerS, s.Refused+load.RefusedPerS+load.FailedPerS
+			requests += load.AnsweredPerS
+			s.Requests, s.Refused = &requests, s.Refused+load.RefusedPerS+load.FailedPerS
 			s.P50Ms, s.P99Ms = max(s.P50Ms, load.P50Ms), max(s.P99Ms, load.P99Ms)
 		}
 	}

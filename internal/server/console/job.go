@@ -80,7 +80,7 @@ func (v *jobViews) find(now time.Time, s subject, spare *feed[jobView]) http.Han
 	maps.DeleteFunc(v.open, func(_ subject, w *watched) bool { return now.Sub(w.asked) > slowly && len(w.turn) == 0 })
 	if v.open[s] == nil {
 		if len(v.open) >= maxWatched {
-			return newEdition(jobView{}, errTooManyJobs)
+			return newEdition(now, jobView{}, errTooManyJobs)
 		}
 		v.open[s] = &watched{feed: spare}
 	}

@@ -21,6 +21,8 @@ type jobsView struct {
 	Total  int                 `json:"total"`
 	Tasks  adminapi.TaskCounts `json:"tasks"` // Only the queued, the running and the unknown.
 	Silent []string            `json:"silent,omitempty"`
+
+	statuses []adminapi.JobStatus // Of the first few, and unrestricted, since viewers with different rights share them.
 }
 
 type jobRow struct {
@@ -53,22 +55,30 @@ func urgency(j adminapi.JobSummary) int {
 	return 2
 }
 
-// explainJobs adds why the first few wait or have failed, if their homes answer.
+// explainJobs asks the homes of the first few jobs why they wait or have failed.
 func (c *console) explainJobs(ctx context.Context) (jobsView, error) {
 	list, err := c.jobs.value(ctx)
-	list.Jobs = slices.Clone(list.Jobs)
+	list.statuses = make([]adminapi.JobStatus, min(len(list.Jobs), maxExplained))
 	var asking sync.WaitGroup
-	for i, row := range list.Jobs[:min(len(list.Jobs), maxExplained)] {
+	for i, row := range list.Jobs[:len(list.statuses)] {
 		if row.Counts.Queued+row.Counts.Unknown > 0 || row.State == adminapi.Failed {
-			asking.Go(func() {
-				status, _ := c.node.JobPage(ctx, adminapi.JobRequest{Name: row.Name})
-				status.RestrictTo(job.TableAccess{}) // Viewers with different rights share this feed.
-				list.Jobs[i].Reason = reasonOf(status)
-			})
+			asking.Go(func() { list.statuses[i], _ = c.node.JobPage(ctx, adminapi.JobRequest{Name: row.Name}) })
 		}
 	}
 	asking.Wait()
 	return list, err
+}
+
+// explainedTo adds as much of each reason as a viewer may read.
+func (v jobsView) explainedTo(viewers job.TableAccess, scope job.Scope) jobsView {
+	v.Jobs = slices.Clone(v.Jobs)
+	for i, status := range v.statuses {
+		if status.CheckTeam(scope) == nil {
+			status.RestrictTo(viewers)
+			v.Jobs[i].Reason = reasonOf(status)
+		}
+	}
+	return v
 }
 
 func reasonOf(status adminapi.JobStatus) string {

@@ -12,7 +12,7 @@ import (
 	"sync"
 )
 
-//go:embed page
+//go:embed page/*.js page/*.css page/index.html
 var files embed.FS
 
 // page puts the style and the scripts into the document, so that a browser without

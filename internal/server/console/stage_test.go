@@ -24,6 +24,7 @@ type stage struct {
 	status adminapi.Status
 	jobs   []adminapi.JobStatus
 	output map[string][]adminapi.OutputLine // By the node's address.
+	tables []adminapi.TableSpec
 	loans  []adminapi.Loan
 	teams  adminapi.QuotaList
 	events []adminapi.Event
@@ -31,12 +32,13 @@ type stage struct {
 
 func newStage(t *testing.T) *stage {
 	s := &stage{console: http.NewServeMux(), methods: http.NewServeMux(), calls: map[string]int{}}
-	answer(s, "status", func(string, struct{}) (adminapi.Status, error) { return s.status, nil })
+	answer(s, "status", func(string, adminapi.StatusRequest) (adminapi.Status, error) { return s.status, nil })
 	answer(s, "loans", func(string, struct{}) ([]adminapi.Loan, error) { return s.loans, nil })
 	answer(s, adminapi.MethodEvents.Name, func(string, adminapi.EventsRequest) (adminapi.EventList, error) {
 		return adminapi.EventList{Events: s.events}, nil
 	})
 	answer(s, "quotas", func(string, struct{}) (adminapi.QuotaList, error) { return s.teams, nil })
+	answer(s, "tables", func(string, struct{}) ([]adminapi.TableSpec, error) { return s.tables, nil })
 	answer(s, "jobs", s.listJobs)
 	answer(s, "job-status", s.findJob)
 	answer(s, adminapi.MethodOutput.Name, func(addr string, _ adminapi.OutputRequest) (adminapi.OutputPage, error) {
@@ -45,7 +47,7 @@ func newStage(t *testing.T) *stage {
 		}
 		return adminapi.OutputPage{Lines: s.output[addr]}, nil
 	})
-	Handle(t.Context(), s.console, adminapi.Client{Addr: "self", HTTP: &http.Client{Transport: s}})
+	Handle(t.Context(), s.console, "north-1/north-1-n1", adminapi.Client{Addr: "self", HTTP: &http.Client{Transport: s}})
 	return s
 }
 

@@ -110,16 +110,23 @@ func (b tab) click(selector string) {
 	b.await("all(%q)[0].click() ?? true", selector)
 }
 
+// photograph requires the page to fit a telephone too.
 func (b tab) photograph(name string) {
 	b.t.Helper()
-	if *screenshots == "" {
-		return
-	}
-	picture, err := run(b, chromedp.FullScreenshot(100))
-	if err == nil {
-		err = os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644)
-	}
-	if err != nil {
-		b.t.Error(err)
+	for _, width := range []int64{390, 1440} {
+		if _, err := run(b, chromedp.EmulateViewport(width, 900)); err != nil {
+			b.t.Fatal(err)
+		}
+		b.await(`innerWidth === %d && document.documentElement.scrollWidth <= innerWidth`, width)
+		if *screenshots == "" {
+			continue
+		}
+		picture, err := run(b, chromedp.FullScreenshot(100))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(*screenshots, fmt.Sprint(name, "-", width, ".png")), picture, 0o644)
+		}
+		if err != nil {
+			b.t.Error(err)
+		}
 	}
 }

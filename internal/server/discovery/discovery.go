@@ -1,5 +1,5 @@
 // Package discovery answers DNS questions about services, so that a balancer or any other program can find their healthy
-// tasks. docs/discovery.md lists the names.
+// tasks. docs/jobs/discovery.md lists the names.
 package discovery
 
 import (

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,6 +38,8 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 		return nil, t.err
 	case wait < 0 || wait > maxFeedWait:
 		return nil, invalid("the wait is between 0 and " + maxFeedWait.String())
+	case req.Since != nil && !req.Since.IsValid():
+		return nil, invalid("since is not a valid time")
 	case req.Table != "" && req.Inventory != "":
 		return nil, invalid("set table or inventory, not both")
 	}
@@ -46,9 +49,11 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 		open = s.client.Inventory(req.Inventory).Changes
 	}
 	var resp *pb.ChangesResponse
-	feed, err := open(ctx, client.FeedOptions{
-		After: client.FeedCursor(req.Cursor), ScanFirst: req.ScanFirst, Share: int(req.Share), Shares: int(req.Shares),
-	})
+	options := client.FeedOptions{After: client.FeedCursor(req.Cursor), ScanFirst: req.ScanFirst, Share: int(req.Share), Shares: int(req.Shares)}
+	if req.Since != nil {
+		options.Since = req.Since.AsTime()
+	}
+	feed, err := open(ctx, options)
 	if err == nil {
 		resp, err = gatherChanges(ctx, feed, time.Now().Add(wait))
 	}
@@ -101,12 +106,12 @@ func itemsOfChanges(changes []client.Change) []client.Item {
 
 // sizeInResponse is at least what a batch adds to a response.
 func sizeInResponse(batch client.ChangeBatch) int {
-	const overhead, lineOverhead = 96, 24
+	const overhead, lineOverhead = 128, 24
 	size := overhead * (len(batch.Dropped) + len(batch.Changes))
 	for _, c := range batch.Changes {
 		size += len(c.Key) + len(c.Value)
 		if c.Cart != nil {
-			for _, line := range c.Cart.Lines {
+			for _, line := range slices.Concat(c.Cart.Lines, c.Cart.Returned, c.Cart.Scrapped) {
 				size += len(line.Item) + lineOverhead
 			}
 		}
@@ -137,9 +142,7 @@ func changeOf(c client.Change) *pb.Change {
 	}
 	if cart := c.Cart; cart != nil {
 		change.State, c.Expires = new(string(cart.State)), cart.Expires
-		for _, line := range cart.Lines {
-			change.Lines = append(change.Lines, &pb.Line{Item: line.Item, Quantity: line.Quantity})
-		}
+		change.Lines, change.Status = messagesOf(cart.Lines), statusOf(*cart)
 	}
 	if !c.Expires.IsZero() {
 		change.Expires = timestamppb.New(c.Expires)

@@ -13,7 +13,10 @@ import (
 // because 4 MiB of empty operations would take hundreds of MiB to hold. A valid operation has at most four objects.
 const maxParts = 8 * client.MaxOps
 
-var errTooManyParts = fmt.Errorf("a request takes 1 to %d operations, and a cart at most %d lines", client.MaxOps, client.MaxCartLines)
+const maxImportLines = 1000
+
+var errTooManyParts = fmt.Errorf("a request takes 1 to %d operations, a cart at most %d lines, and an import of stock at most %d",
+	client.MaxOps, client.MaxCartLines, maxImportLines)
 
 // boundedProto is the usual binary codec, but is strict, and checks maxParts. Only a message's outer fields can be lists.
 type boundedProto struct{}

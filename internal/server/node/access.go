@@ -30,7 +30,7 @@ func (d *listeners) openAccess(ctx context.Context) (err error) {
 		return err
 	}
 	d.events, err = auditlog.Open(auditlog.Config{
-		Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger, Caller: d.credentialManager.Caller(), Circle: d.Circle,
+		Node: cfg.Name, Cell: cfg.Cell, Dir: cfg.DataDir, Logger: cfg.Logger, Caller: d.credentialManager.Caller(), Circle: d.Circle,
 		Now: d.plane.date, Redact: d.credentialManager.Redact,
 	})
 	if err != nil {

@@ -34,7 +34,9 @@ func (p *plane) measure(statusReport *cell.StatusReport) {
 	if now := p.now().Mono; m.gauge.Due(now) {
 		next := reading{now, p.iterations.Total(), processTime(), proc.OwnProcessors().Busy()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
-		m.gauge.Read(now, statusReport, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last, p.preemptibleShare()), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		free := p.cfg.shareOf(disk.AvailBytes - min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		m.gauge.Read(now, statusReport, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last, p.preemptibleShare()), free)
+		m.gauge.ReadLoop(float64(next.loop-m.last.loop) / float64(next.at-m.last.at))
 		m.compactionRoom = p.compactionRoom.Load()
 		m.last = next
 	}

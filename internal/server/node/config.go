@@ -72,6 +72,10 @@ type Config struct {
 	Access credentials.Settings
 	Policy placement.Policy
 	Tasks  runner.Settings
+
+	// ForProcess sets these.
+	machine  string // See cell.Node.
+	siblings int    // The other nodes of the machine.
 }
 
 func (c Config) withDefaults() Config {
@@ -119,7 +123,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.OwnIDWindow, "own-id-window", c.OwnIDWindow, "how long a caller's own request id is remembered, if that is longer than --retry-window")
 	flags.DurationVar(&c.ConsistencyCheckEvery, "audit-every", c.ConsistencyCheckEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
-	flags.Var(&c.Memory, "memory", "how much memory the node keeps within, apart from its tasks")
+	flags.Var(&c.Memory, "memory", "how much memory the node keeps within, apart from its tasks; several --processes share it, and by default have this much each")
 	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data (default: a third of --memory, or less if that is under 512MiB)")
 	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes (default: about a sixteenth of --memory, or less if that is under 512MiB)")
 	flags.Var(&c.SnapshotRate, "snapshot-rate", "the most that it sends in snapshots each second")

@@ -40,7 +40,7 @@ const (
 // It also bounds the memory that cannot be refused: what strangers have sent, and the HTTP replies that are waiting for
 // their callers, of which a refusal is one. At that limit it closes a connection of the caller that holds the most.
 // Its ledger bounds the sum of that and all else that is held for callers.
-// See journal/1061-a-stranger-holds-answers-open.md and journal/1182-strangers-close-other-connections.md.
+// See journal/bugs/1061-a-stranger-holds-answers-open.md and journal/bugs/1182-strangers-close-other-connections.md.
 type connLimiter struct {
 	open, reserved *semaphore.Weighted
 	standingRoom   int

@@ -26,7 +26,7 @@ const (
 // cell. The forwarder's own TLS and token go through the tunnel unchanged, so the detour gives it no rights.
 //
 // The direct dial has a head start, and a slow or paused node delays every path equally, so only a cut lets a tunnel win.
-// See journal/1063-forwarders-get-around-a-cut-link.md.
+// See journal/bugs/1063-forwarders-get-around-a-cut-link.md.
 type detourDialer struct {
 	direct wire.DialFunc
 	relays func() []string

@@ -14,7 +14,7 @@ import (
 )
 
 // This file has the one path that every error of the log and the store takes. The process ends without closing either,
-// and first sets aside a store that would only fail the next process too. See journal/5125.
+// and first sets aside a store that would only fail the next process too. See journal/bugs/5125.
 
 const (
 	probeFile = "probe.tmp"

@@ -136,10 +136,10 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	}
 }
 
-// openShare is for a request that is not the gateway's. Those that only an admin may make are outside the ledger, so
+// openShare is for a request that is not the gateway's. An admin's and a backup's are outside the ledger, so
 // that a restore and a node's clients cannot crowd each other out.
 func (g guard) openShare(grant access.Grant, need adminapi.Need, from origin) *fairshare.Share {
-	if need == adminapi.NeedAdmin {
+	if need == adminapi.NeedAdmin || need == adminapi.NeedBackup {
 		return g.operatorMemory.Open(grant.Caller())
 	}
 	return g.adminMemory.OpenMetered(grant.Caller(), from.trackedConn)

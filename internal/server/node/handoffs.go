@@ -17,7 +17,7 @@ const (
 )
 
 // A handOffRoom bounds the clients' requests in the large hand-offs that wait for the event loop. One that is larger than
-// the room takes all of it. See journal/1183-hand-offs-have-no-limit-in-bytes.md.
+// the room takes all of it. See journal/bugs/1183-hand-offs-have-no-limit-in-bytes.md.
 type handOffRoom struct {
 	*semaphore.Weighted
 	size int64

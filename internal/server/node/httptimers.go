@@ -10,7 +10,7 @@ import (
 // The HTTP/2 server of Go 1.26 leaves two kinds of timer running after what they were for has ended. One is the idle timer
 // of a connection that ends with a stream open. The other is a deadline that is set on a stream which has been reset. Each
 // keeps the connection's memory until it fires, where no account has it, and any stranger can make thousands in a
-// second. So the node keeps these timers itself. See journal/1760-closed-http2-connections-keep-their-memory.md.
+// second. So the node keeps these timers itself. See journal/bugs/1760-closed-http2-connections-keep-their-memory.md.
 
 const (
 	// A connection that has had no request for idleTimeout is closed. With HTTP/2 it is told to go, and has leavingTime to.
@@ -89,7 +89,7 @@ func (c *pacedConn) dismiss(changes uint32) {
 }
 
 // hangUp closes an HTTP/2 connection that is still idle. It names the last stream that the server may have seen, so that
-// a client knows that a later call was not applied, and sends it again. See journal/1920-a-call-on-an-idle-connection-failed.md.
+// a client knows that a later call was not applied, and sends it again. See journal/bugs/1920-a-call-on-an-idle-connection-failed.md.
 func (c *pacedConn) hangUp(changes uint32) {
 	if c.changes.Load() != changes {
 		return

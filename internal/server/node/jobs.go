@@ -26,7 +26,8 @@ func newNudger(dial wire.DialFunc) *http.Client {
 func (d *actorLoop) jobs() *actorhost.Jobs {
 	return &actorhost.Jobs{
 		Node: d.plane.cfg.Name, NodeID: d.plane.self, Token: d.tokens.TaskToken, Revocations: d.tokens.Revocations, Runner: d.plane.runner, Cell: d,
-		Policy: d.tokens.JobPolicy, IsValid: d.tokens.IsValid, PostToSchedulers: d.postToSchedulers, PostToHost: d.enqueue,
+		NoTasks: d.plane.cfg.machine != "",
+		Policy:  d.tokens.JobPolicy, IsValid: d.tokens.IsValid, PostToSchedulers: d.postToSchedulers, PostToHost: d.enqueue,
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // When callers with tokens hold thirteen sixteenths of it, the node is crowded, and refuses all that it can refuse to
 // callers that hold much. When they hold all of it, the token that holds the most loses connections until a sixteenth is free.
 // Strangers have what the tokens leave, so they can have no token refused or closed. Other nodes are not counted.
-// See journal/1064-the-listeners-limits-add-up.md.
+// See journal/bugs/1064-the-listeners-limits-add-up.md.
 type ledger struct {
 	limit int64
 

@@ -19,12 +19,12 @@ import (
 
 // scalable is the part of --memory from which the cache is sized, and the limits on requests that have left the ledger.
 // The program's file, and the limits that must hold one largest frame, do not shrink with a node. So it is all of
-// 512 MiB or more, and half of 256 MiB. See journal/1491-floods-with-writes-pass-the-least-memory.md.
+// 512 MiB or more, and half of 256 MiB. See journal/bugs/1491-floods-with-writes-pass-the-least-memory.md.
 func (c Config) scalable() bytesize.Size { return min(max(c.Memory*3/2-256<<20, c.Memory/2), c.Memory) }
 
 func (c Config) cacheSize() bytesize.Size { return cmp.Or(c.CacheSize, c.scalable()/3) }
 
-// These limits hold for a whole node; docs/limits.md says what happens at each. A healthy node uses a few megabytes
+// These limits hold for a whole node; docs/reference/limits.md says what happens at each. A healthy node uses a few megabytes
 // of each, and different faults fill different ones. So each is as large as it can be while a node that has reached
 // it stays well within --memory. They were not tuned.
 
@@ -67,7 +67,7 @@ func (c Config) strangerMemory() bytesize.Size   { return c.Memory / 8 }
 func (c Config) callMemory() bytesize.Size { return min(max(c.Memory/16, 32<<20), gateway.MaxHeld) }
 
 // operatorMemory is for the requests that only an admin may make. It holds the 16 steps that a restore sends at once,
-// whatever --memory is. See journal/1184-a-restore-is-refused-as-overloaded.md.
+// whatever --memory is. See journal/bugs/1184-a-restore-is-refused-as-overloaded.md.
 const operatorMemory = 128 << 20
 
 // redisMemory has a floor that holds a few of the largest transactions.
@@ -88,13 +88,13 @@ func (c Config) maxRequests() int64 {
 func (c Config) nodeBacklogSize(fs vfs.FS) bytesize.Size {
 	const withoutDiskSize = 16 << 30
 	usage, _ := fs.GetDiskUsage(c.DataDir) // After an error it is zero.
-	return cmp.Or(c.NodeBacklogSize, bytesize.Size(usage.TotalBytes/4), withoutDiskSize)
+	return cmp.Or(c.NodeBacklogSize, bytesize.Size(c.shareOf(usage.TotalBytes)/4), withoutDiskSize)
 }
 
 // keeperLogSize allows for the replicas of as many logs again from each of two other leaders. Zero is the keepers' own default.
 func (c Config) keeperLogSize(fs vfs.FS) bytesize.Size {
 	usage, _ := fs.GetDiskUsage(c.DataDir) // After an error it is zero.
-	return cmp.Or(c.KeeperLogSize, bytesize.Size(usage.TotalBytes/16))
+	return cmp.Or(c.KeeperLogSize, bytesize.Size(c.shareOf(usage.TotalBytes)/16))
 }
 
 // staggered gives each node memtables of its own size, within a sixth of the usual. Replicas

@@ -47,7 +47,7 @@ func TestTheHTTPRequestsThatMayHaveHandlersFitInMemory(t *testing.T) {
 	}
 }
 
-// The figures are those of journal/1491-floods-with-writes-pass-the-least-memory.md, whose own test is too heavy for CI.
+// The figures are those of journal/bugs/1491-floods-with-writes-pass-the-least-memory.md, whose own test is too heavy for CI.
 func TestTheSmallestNodeLeavesRoomForWhatDoesNotShrinkWithIt(t *testing.T) {
 	const programFile = 37 << 20
 	c := Config{Memory: 256 << 20}

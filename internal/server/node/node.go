@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}()
 	plane.wall = wall
 	member, err := membership.Open(membership.Config{
-		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
+		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool, Machine: cfg.machine,
 		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: listeners.shutOut,
 		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
 		Checkpoints: checkpointsIn(fs, cfg), CheckRemoval: listeners.checkRemoval, Stolen: stolenTime,

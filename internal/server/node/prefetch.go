@@ -49,7 +49,7 @@ type rowSource interface {
 // the requests to the loop. All of a node's connections share it.
 //
 // A client's connection does not wait for the disk either. If it did, an excess of requests would wait in its socket,
-// where nothing sees it, and the disk would spend all its time on callers that have given up. See journal/1084.
+// where nothing sees it, and the disk would spend all its time on callers that have given up. See journal/bugs/1084.
 type prefetcher struct {
 	loop       *loop
 	rows       rowSource
@@ -97,7 +97,9 @@ func (p *prefetcher) submit(ctx context.Context, requests []replica.Request) {
 }
 
 func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
-	if len(p.loop.gate.Shedders()) > 0 && p.rowsAreInMemory() {
+	// With processors to spare, a node that refuses is short only of its loop's time. Were the loop then to read every row
+	// itself, it would fall further behind, and go on refusing a load that it had carried before. See journal/6871.
+	if len(p.loop.gate.Shedders()) > 0 && !p.loop.cpuProbe.machine.spare.Load() && p.rowsAreInMemory() {
 		return nil // The node is short of processor time, and would spend some on requests that it then refuses.
 	}
 	return p.rows.Misses(func(yield func(store.Key) bool) {

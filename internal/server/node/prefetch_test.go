@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -150,7 +151,7 @@ func getOf(table keyspace.TableID, key string, timeout time.Duration) replica.Re
 	return replica.Request{Command: kv.Command{Table: table, Ops: ops, Timeout: timeout}}
 }
 
-// docs/overload.md says that the excess is refused, and that a request whose deadline has passed is never begun.
+// docs/concepts/overload.md says that the excess is refused, and that a request whose deadline has passed is never begun.
 func TestAConnectionThatIsOfferedMoreThanTheDiskCanReadRefusesTheExcess(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const timeout, frames, each = time.Second, 1000, 20 // A frame every 10 ms, which is twice what the node can take.
@@ -364,4 +365,27 @@ func TestConnectionsAndTheStoreLeaveFilesForTheLog(t *testing.T) {
 			t.Errorf("a node that may open %d files can need %d", files, used)
 		}
 	}
+}
+
+func TestAnOverloadedNodeStopsReadingAheadOnlyIfItsProcessorsAreFull(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLoop(t.Context(), func(err error) { t.Error(err) }, new(poller.Poller))
+		p := newPrefetcher(l, new(slowDisk), 8<<20, 1, maxHandOffMemory)
+		p.rowTime, p.lastRead = inMemory/2, time.Now()
+		requests := []replica.Request{getOf(1, "key", 0)}
+
+		queue := admission.NewQueue(l.gate, func(int) {})
+		queue.Class = admission.Own
+		for now := time.Duration(0); len(l.gate.Shedders()) == 0; now += time.Millisecond {
+			l.gate.Advance(now)
+			queue.Push(0, &requests[0].Command, 0, false)
+			queue.Shed()
+		}
+		for _, spare := range []bool{true, false} {
+			l.cpuProbe.machine.spare.Store(spare)
+			if readsAhead := len(p.missesOf(requests)) > 0; readsAhead != spare {
+				t.Errorf("processors to spare: %v; reads ahead: %v", spare, readsAhead)
+			}
+		}
+	})
 }

@@ -10,7 +10,7 @@ const (
 	reclaimEvery = 2 * time.Second
 
 	// The store rests for three times as long as it has worked, up to this, unless it has a whole replica to free. Deletes that come
-	// meanwhile free nothing, and the cell may be refusing every write. See journal/6740.
+	// meanwhile free nothing, and the cell may be refusing every write. See journal/bugs/6740.
 	maxReclaimRest = 10 * time.Second
 
 	// ledFor is how long all the node's ranges must have had leaders before it deletes a damaged store. A deposed leader has

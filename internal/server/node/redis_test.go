@@ -56,7 +56,7 @@ func walkRedis(t *testing.T, c *secureCell, callers map[string]caller) {
 	awaitHangUp(t, conn)
 }
 
-// See journal/2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md.
+// See journal/bugs/2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md.
 func TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies(t *testing.T) {
 	const gets = 100
 	first, table := startCell(t)

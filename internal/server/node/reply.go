@@ -122,10 +122,10 @@ func adminCost(r *http.Request, need adminapi.Need) int64 {
 	return cost + r.ContentLength*decodingCost
 }
 
-// limitBodyTime keeps a request whose body never comes from holding its memory for ever. An admin is exempt, since a
+// limitBodyTime keeps a request whose body never comes from holding its memory for ever. Admins and backups are exempt, since a
 // restore sends large bodies over links of any speed.
 func limitBodyTime(w http.ResponseWriter, r *http.Request, need adminapi.Need) {
-	if r.ContentLength != 0 && need != adminapi.NeedAdmin {
+	if r.ContentLength != 0 && need != adminapi.NeedAdmin && need != adminapi.NeedBackup {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout)) // A node's server always can.
 	}
 }

@@ -96,9 +96,9 @@ func (p *plane) checkSpace(was multiraft.Space) multiraft.Space {
 		return was
 	}
 	free, minimum := usage.AvailBytes, uint64(p.cfg.MinFreeSpace)
-	spare := free - min(free, p.compactionRoom.Load())
+	spare := free - min(free, p.cfg.forAll(p.compactionRoom.Load()))
 	now := max(space(free, minimum, was), min(space(spare, minimum, was), multiraft.Low))
-	room := multiraft.SnapshotRoom{Usual: spare - min(spare, minimum), Needed: free - min(free, p.cfg.storeFloor())}
+	room := multiraft.SnapshotRoom{Usual: p.cfg.shareOf(spare - min(spare, minimum)), Needed: free - min(free, p.cfg.storeFloor())}
 	p.post(func() { p.host.SetSnapshotRoom(room) })
 	// A disk that is out of inodes or quota still reports free blocks, and only a failed write shows that it is full.
 	starved := now != multiraft.Exhausted && (p.reserve.Waiting() || reserve.IsNoSpace(p.reserve.Refill()))

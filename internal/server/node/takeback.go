@@ -19,7 +19,7 @@ import (
 // A store that was set aside for a read fault is used again if the fault passes before peers have rebuilt the node. If its
 // successor is still empty, the node takes the whole store back. Otherwise it copies the replicas that no leader can send.
 // Either way those replicas are as they would be had the node been down, provided that the log still has all that the
-// store had not flushed. See journal/5521.
+// store had not flushed. See journal/bugs/5521.
 
 const (
 	// unreadableFile holds an unreadableStores.

@@ -31,10 +31,10 @@ func (d *listeners) openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint
 		Secret: d.secret, Peers: d.imagePeers(),
 		Authority:     func() []byte { return d.credentialManager.AuthorityPEM() }, // The manager is opened later.
 		Neighbors:     func() []string { return neighborsOf(d.plane.self, cmp.Or(d.member.Map(), new(cell.Map))) },
-		NodeMemory:    job.Bytes(cfg.Memory),
+		NodeMemory:    job.Bytes(cfg.forAll(uint64(cfg.Memory))),
 		DiskAllowance: job.Bytes(cfg.MinFreeSpace / 8),
 		Room: func() error {
-			floor := cfg.taskFloor() + compactionRoom()
+			floor := cfg.taskFloor() + cfg.forAll(compactionRoom())
 			if usage, err := fs.GetDiskUsage(cfg.DataDir); err == nil && usage.AvailBytes < floor {
 				return fmt.Errorf("the node's disk is full: less than %v is free", job.Bytes(floor))
 			}

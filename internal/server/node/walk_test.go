@@ -89,7 +89,8 @@ func (c *secureCell) callers() map[string]caller {
 		"read all":        {token: c.token("read-all", 0, "read:*"), meets: looks, reads: true},
 		"write":           {token: c.token("write", 0, "write:default"), meets: looks, reads: true, write: true},
 		"jobs":            {token: c.token("jobs", 0, "jobs"), meets: append(looks, adminapi.NeedJobs)},
-		"admin":           {token: c.admin, meets: append(looks, adminapi.NeedJobs, adminapi.NeedAdmin), reads: true, write: true},
+		"backup":          {token: c.token("backup", 0, "backup"), meets: append(looks, adminapi.NeedBackup)},
+		"admin":           {token: c.admin, meets: append(looks, adminapi.NeedJobs, adminapi.NeedBackup, adminapi.NeedAdmin), reads: true, write: true},
 	}
 }
 
@@ -228,15 +229,19 @@ var samples = map[protoreflect.Name]struct {
 	"Delete": {`{"key": "other"}`, true},
 	"Txn":    {`{"ops": [{"get": {"key": "other"}}, {"delete": {"key": "other"}}]}`, true},
 
-	// These are of the inventory default, and ID stands for a new cart's.
-	"NewCartId": {`{}`, false},
-	"GetCart":   {`{"id": "ID"}`, false},
-	"GetStock":  {`{"item": "mug"}`, false},
-	"GetKey":    {`{"customer": "81", "cell": "east-1", "key": "k"}`, false},
-	"Hold":      {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
-	"Place":     {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
-	"Cancel":    {`{"id": "ID"}`, true},
-	"AddStock":  {`{"item": "mug", "by": 1}`, true},
+	// These are of the inventory default, and ID stands for a new cart's, and ORDER for a new order's.
+	"NewCartId":   {`{}`, false},
+	"GetCart":     {`{"id": "ID"}`, false},
+	"ListCarts":   {`{}`, false},
+	"GetStock":    {`{"item": "mug"}`, false},
+	"GetKey":      {`{"customer": "81", "cell": "east-1", "key": "k"}`, false},
+	"Hold":        {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
+	"Place":       {`{"id": "ID", "lines": [{"item": "mug", "quantity": 1}]}`, true},
+	"Cancel":      {`{"id": "ID"}`, true},
+	"Return":      {`{"id": "ORDER", "lines": [{"item": "mug", "quantity": 1}], "request_id": "r"}`, true},
+	"Update":      {`{"id": "ORDER", "final": true}`, true},
+	"ImportStock": {`{"lines": [{"item": "mug", "quantity": 1}], "request_id": "r"}`, true},
+	"AddStock":    {`{"item": "mug", "by": 1}`, true},
 
 	"Changes": {`{"inventory": "default"}`, false},
 }
@@ -250,7 +255,7 @@ func (c *secureCell) stockedInventory(t *testing.T) *client.Inventory {
 	t.Cleanup(func() { admin.Close() })
 	inventory := admin.Inventory("default")
 	eventually(t, func(ctx context.Context) error {
-		_, err := inventory.AddStock(ctx, "mug", 10)
+		_, err := inventory.AddStock(ctx, "mug", 1000)
 		return err
 	})
 	return inventory
@@ -285,7 +290,13 @@ func walkMethods(t *testing.T, c *secureCell, callers map[string]caller) {
 		for name, who := range callers {
 			cart, err := inventory.NewCartID(deadline(t))
 			must(t, err)
-			body, request := strings.Replace(sample.json, "ID", cart, 1), dynamicpb.NewMessage(method.Input())
+			if strings.Contains(sample.json, "ORDER") {
+				eventually(t, func(ctx context.Context) error {
+					_, err := inventory.Place(ctx, cart, []client.Line{{Item: "mug", Quantity: 1}}, nil)
+					return err
+				})
+			}
+			body, request := strings.NewReplacer("ID", cart, "ORDER", cart).Replace(sample.json), dynamicpb.NewMessage(method.Input())
 			must(t, protojson.Unmarshal([]byte(body), request))
 			inGRPC := settled(t, map[codes.Code]string{codes.OK: "", codes.Unauthenticated: wire.RejectToken, codes.PermissionDenied: wire.RejectForbidden}, func() codes.Code {
 				ctx := metadata.AppendToOutgoingContext(deadline(t), "authorization", "Bearer "+who.token)

@@ -16,7 +16,7 @@ import (
 // handleWatchers serves browsers, Prometheus and probes. What they see of the fleet
 // is what this node would tell an operator.
 func (d *listeners) handleWatchers(ctx context.Context, mux *http.ServeMux, self adminapi.Client) {
-	console.Handle(ctx, mux, self)
+	console.Handle(ctx, mux, d.plane.cfg.Cell+"/"+d.plane.cfg.Name, self)
 	metrics.Handle(mux, metrics.Sources{
 		Node: d.statusReport, Traffic: &d.plane.traffic, Fleet: self, Expiry: d.credentialManager.Expiry, Now: d.plane.date,
 		Iterations: &d.plane.iterations,

@@ -31,7 +31,7 @@ const (
 //
 // The kernel does not say when a byte arrived, but it does say how many are waiting. If few are, then the client is
 // not being held back, so all later bytes are sent after that moment.
-// See journal/870-a-redis-command-that-waits-in-the-kernel.md.
+// See journal/bugs/870-a-redis-command-that-waits-in-the-kernel.md.
 type Arrivals struct {
 	socket net.Conn
 	dating bool
@@ -107,7 +107,7 @@ func (a *Arrivals) Read(b []byte) (int, error) {
 
 // pauseDuring returns how long the bytes of a read may have been waiting for its end. A read ends as soon as they come,
 // unless the node is paused. The kernel knows only when the last bytes came, and the watch only notices long pauses.
-// See journal/1181-a-paused-node-and-redis.md.
+// See journal/bugs/1181-a-paused-node-and-redis.md.
 func (a *Arrivals) pauseDuring(read time.Duration, end time.Time) time.Duration {
 	if read < longRead {
 		return 0

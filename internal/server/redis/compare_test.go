@@ -148,7 +148,7 @@ type twin struct {
 
 // follow sends a pipeline to both servers, and fails the test unless their answers agree.
 //
-// One difference is allowed: docs/redis.md says that a watch on a missing key may abort a transaction needlessly.
+// One difference is allowed: docs/applications/redis.md says that a watch on a missing key may abort a transaction needlessly.
 // Redis has then applied the transaction and Cellstone has not. So it is sent to Cellstone once more, now with nothing
 // watched, and those answers must agree. follow reports whether that happened.
 func (w *twin) follow(t *testing.T, commands []string, told *[]string) (abortedNeedlessly bool) {

@@ -10,7 +10,7 @@ import (
 // A deadline is when a command must have been answered. It counts from the command's arrival, and covers all that is
 // done for the command: every wait in a lane, and every request to the store. A client whose own timeout is longer, counted
 // from that arrival, has therefore never given up on a command that the node has yet to begin, and sends no second copy.
-// See journal/823-one-deadline-for-a-redis-command.md.
+// See journal/bugs/823-one-deadline-for-a-redis-command.md.
 type deadline struct {
 	ctx context.Context // It ends at the deadline.
 

@@ -11,7 +11,7 @@ import (
 // Most libraries write a whole pipeline before they read a reply. Once its replies fill the connection's memory, the
 // node waits for the client to read, and the client for the node. The client then times out and sends it all again,
 // with the writes that have run. So the node reads on, and refuses what it reads, which takes no memory.
-// See journal/3132-a-redis-pipeline-whose-replies-do-not-fit.md.
+// See journal/bugs/3132-a-redis-pipeline-whose-replies-do-not-fit.md.
 
 var errUnread = &client.Error{
 	Outcome: client.ErrRefused, Code: kv.Overloaded.String(),

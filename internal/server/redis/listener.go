@@ -9,7 +9,7 @@
 // changed here, and written back unless somebody else has changed them.
 //
 // The listener holds no data, and never sends again what may have taken effect.
-// docs/redis.md lists the commands.
+// docs/applications/redis.md lists the commands.
 package redis
 
 import (

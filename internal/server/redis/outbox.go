@@ -160,7 +160,7 @@ func (o *outbox) send(socket net.Conn, arrivals *Arrivals, timeout time.Duration
 //
 // Replies are held from an eighth of their timeout to seven eighths, so none is late for it. By then the commands that
 // are left have been refused, which empties the socket however slow the store is, and each of them has really waited.
-// Replies are not held if that would keep the connection from being read. See journal/3133-dating-commands-on-a-full-socket.md.
+// Replies are not held if that would keep the connection from being read. See journal/bugs/3133-dating-commands-on-a-full-socket.md.
 func (o *outbox) holdWhileUndated(sentAfter time.Time, arrivals *Arrivals, timeout time.Duration) {
 	for arrivals.undated.Load() && !o.account.tight() && !o.isClosed() {
 		if age := time.Since(sentAfter); age < timeout/8 || age >= timeout-timeout/8 {

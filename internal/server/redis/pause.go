@@ -15,7 +15,7 @@ const (
 )
 
 // A pauseWatch notices when the whole process has not run. It has a timer only while it has users.
-// See journal/1181-a-paused-node-and-redis.md.
+// See journal/bugs/1181-a-paused-node-and-redis.md.
 type pauseWatch struct {
 	mu    sync.Mutex
 	users int

@@ -32,7 +32,7 @@ const (
 // The second does not apply to a bulk load, which is a long pipeline that began well, from a client that is no library.
 // The first does, because an old library cannot be told from a bulk load. But no library sends a command as a line of
 // text, so in a bulk load that has one, every command counts from when it is begun.
-// See journal/931-a-busy-redis-connection-has-fresh-counters-refused.md and journal/1180-a-long-pipeline-of-counters.md.
+// See journal/bugs/931-a-busy-redis-connection-has-fresh-counters-refused.md and journal/bugs/1180-a-long-pipeline-of-counters.md.
 type pipeline struct {
 	timeout time.Duration
 

@@ -28,11 +28,11 @@ func TestStories(t *testing.T) {
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	doc, err := os.ReadFile("../../../docs/redis.md")
+	doc, err := os.ReadFile("../../../docs/applications/redis.md")
 	must(t, err)
 	for _, name := range redis.Commands() {
 		if !strings.Contains(string(doc), "`"+name+"`") {
-			t.Errorf("docs/redis.md does not list %s", name)
+			t.Errorf("docs/applications/redis.md does not list %s", name)
 		}
 	}
 }

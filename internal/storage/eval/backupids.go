@@ -71,6 +71,16 @@ func (k Keyed) WithOwnIDMoved(from, to sharedtable.Owner) Keyed {
 	return k
 }
 
+// WithOwnIDLapsed returns the row of an ID as one whose repeat is answered unknown.
+func (k Keyed) WithOwnIDLapsed() Keyed {
+	retry, _ := parseOwnID(k.Value)
+	h, answer := splitRecord(retry.Record)
+	h.lapses = 1
+	retry.Record = append(h.append(nil), answer.Rest()...)
+	k.Value = AppendRetry(nil, &retry)
+	return k
+}
+
 // newestID returns a date that no dated ID which the range has applied is later than.
 func (e backupServer) newestID() kv.Timestamp {
 	w := &e.batch.Meta.Window

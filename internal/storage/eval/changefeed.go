@@ -106,7 +106,7 @@ func (e *Evaluator) prepareFeed() error {
 
 // record adds a change to the feed. Its version must be later than the range's last entry.
 func (e *Evaluator) record(c *Change) {
-	if e.batch.Meta.Span.Feed.CartsOnly && (c.Deleted || !inventory.DescribesCart(c.Key)) {
+	if e.batch.Meta.Span.Feed.CartsOnly && inventory.IsDerived(c.Key) {
 		return
 	}
 	change := changefeed.Change{Key: c.Key, Value: c.Row.Value, Version: c.Row.Version}
@@ -177,14 +177,20 @@ func (e *Evaluator) reserveFeedVersions(ops []kv.Op) {
 	if !e.recordsChanges() {
 		return
 	}
-	if e.batch.Meta.NextExpiry != 0 {
-		e.batch.Meta.Clock++
+	meta := &e.batch.Meta
+	if meta.NextExpiry != 0 {
+		meta.Clock++
 	}
+	var ticks kv.Version
 	for i := range ops {
 		if ops[i].Separate {
-			e.batch.Meta.Clock++
+			ticks++
 		}
 	}
+	if end := changefeed.EndOfGrain(meta.Clock + 1); meta.Clock+1+ticks > end {
+		meta.Clock = end // Or a restore to that moment would have a part of the transaction.
+	}
+	meta.Clock += ticks
 }
 
 func (e *Evaluator) readFeed(cmd *kv.Command) (kv.Result, error) {

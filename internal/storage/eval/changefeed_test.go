@@ -130,6 +130,24 @@ func TestTheFeedHasTheWritesOfEachPartOfATransaction(t *testing.T) {
 	}
 }
 
+// A restore cuts the feed at the end of a grain.
+func TestTheVersionsOfATransactionAreInOneGrain(t *testing.T) {
+	r := newFeedRig(t)
+	again := put("{t}a", "2")
+	again.Separate = true
+	ops := append([]kv.Op{put("{t}a", "1"), put("{t}b", "1")}, slices.Repeat([]kv.Op{again}, 40)...)
+	r.batch(slices.Repeat([]kv.Command{command(ops...)}, 100)...) // Their versions run through several grains.
+	changes, err := r.changes()
+	if r.must(err); len(changes) != 100*len(ops) {
+		t.Fatalf("the feed has %d changes", len(changes))
+	}
+	for ofOne := range slices.Chunk(changes, len(ops)) {
+		if first, last := ofOne[0].Version, ofOne[len(ops)-1].Version; changefeed.EndOfGrain(first) != changefeed.EndOfGrain(last) {
+			t.Errorf("one transaction has the versions %d and %d", first, last)
+		}
+	}
+}
+
 func TestAnExpiryIsInTheFeedWhetherTheSweepOrAWriteFindsIt(t *testing.T) {
 	r := newFeedRig(t)
 	for _, key := range []string{"swept", "replaced"} {

@@ -50,6 +50,9 @@ func (e *Evaluator) holds(c kv.Condition, found kv.Item) (bool, error) {
 	if c.Test == kv.IfBefore {
 		return e.date() < c.Version, nil
 	}
+	if c.Test == kv.IfSurelyBefore {
+		return !e.now.Unconfirmed && max(e.date(), e.now.Wall.Add(e.now.Doubt)) < c.Version, nil
+	}
 	return holds(c, found, &e.batch.Meta.Span), nil
 }
 

@@ -8,7 +8,7 @@ import (
 // put right, the range's time therefore stays ahead of the cell time. Rows store their expiries in the range's time,
 // and everybody else counts in the cell time: clients, backups and standbys. This file converts expiries as they enter
 // and leave a range. Without that, a key that is to expire in an hour would be deleted at once by a range that is a day
-// ahead. See journal/820-dated-expiries-after-clocks-were-ahead.md.
+// ahead. See journal/bugs/820-dated-expiries-after-clocks-were-ahead.md.
 
 // leadOver returns how far the range's time is ahead of a clock. A lead that slowing down will remove counts as none,
 // so that a date normally reads back exactly as it was given.

@@ -12,7 +12,7 @@ import (
 // look like those that the standby has already copied. So a home remembers the version of each leader's first write until
 // its followers have copied it, and a receiver remembers those that it has been told of. The earliest that a receiver has
 // not seen is the earliest point at which the two histories can have parted.
-// See journal/1223-a-false-delete-after-the-clocks-went-back.md.
+// See journal/bugs/1223-a-false-delete-after-the-clocks-went-back.md.
 
 // MaxFirstWrites bounds FirstWrites, which is in every entry while it is not empty.
 const MaxFirstWrites = fleet.MaxRuns

@@ -82,7 +82,11 @@ func (e *Evaluator) lacksShipment(all []Shipped) bool {
 type copyWriter struct {
 	*Evaluator
 	streamedKeys streamedKeys
+	noteStreamed func(keyspace.Position) // See WatchStream.
 }
+
+// WatchStream has note called with the position of each row that a stream changes. A backfill's rows are left out.
+func (e *Evaluator) WatchStream(note func(keyspace.Position)) { e.copyWriter.noteStreamed = note }
 
 type shipment struct {
 	number  uint64
@@ -126,6 +130,9 @@ func (e *copyWriter) apply(a Apply, encoded []byte) (Applied, error) {
 		e.take(&s.effects)
 		e.boundSharedValues()
 		e.streamedKeys.note(&s.effects)
+		for i := 0; e.noteStreamed != nil && i < len(s.effects.Changes); i++ {
+			e.noteStreamed(s.effects.Changes[i].Position)
+		}
 		span.Applied = s.number
 		span.Through = max(span.Through, s.at)
 		e.stamp = true

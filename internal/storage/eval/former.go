@@ -20,7 +20,7 @@ import (
 // So a range remembers how far it had answered the followers that it has dropped. One that returns gets its mark back,
 // and is ahead only if it has more than that. The list is part of each entry, so it is bounded, and a summary stands in
 // for the followers that have been evicted from it. The summary never applies to a follower that the directory added
-// after the range's last role. See journal/2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md.
+// after the range's last role. See journal/bugs/2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md.
 
 // Former lists followers that a range has dropped, the latest first.
 type Former [8]FormerFollower

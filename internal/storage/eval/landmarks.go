@@ -10,7 +10,7 @@ import (
 // match has another history than the follower.
 //
 // Follower.Sent cannot always show that. If a restore is undone, the disks that return may have sent answers that never
-// arrived, so the follower seems merely behind. See journal/1901-a-standby-missed-a-restore-that-was-undone.md.
+// arrived, so the follower seems merely behind. See journal/bugs/1901-a-standby-missed-a-restore-that-was-undone.md.
 type Landmarks struct {
 	// Entry is the clock of the last entry, so the range has no other up to Pull.After. It is zero if it is not known.
 	Entry kv.Timestamp `json:",omitempty"`

@@ -16,7 +16,7 @@ import (
 // A stream polls every range of its home, and most of those pulls find nothing. In JSON, such a pull and its answer took
 // 700 bytes, and those of a hundred ranges filled a narrow link. So the fields that most of them have are binary, and
 // only the rare ones follow as JSON. A new field is among the rare ones unless it is listed here.
-// See journal/1045-many-ranges-on-a-saturated-link.md.
+// See journal/bugs/1045-many-ranges-on-a-saturated-link.md.
 
 // binaryHeader is the first byte of an encoded Pull or Pulled. No JSON begins with it.
 const binaryHeader = 0x01

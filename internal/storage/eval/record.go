@@ -10,7 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// A record is what a range keeps of one answered write. docs/formats/store.md has its encoding.
+// A record is what a range keeps of one answered write. internal/storage/store/FORMAT.md has its encoding.
 type record struct {
 	recordHeader
 

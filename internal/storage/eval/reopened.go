@@ -24,7 +24,7 @@ func (e *Evaluator) noteReopening() {
 }
 
 // mayHaveShownExpired reports whether a remote read from before the range was cold may have found one of some items expired.
-// No watermark covers that. See journal/5303-an-expired-key-returned-at-a-restored-standby.md.
+// No watermark covers that. See journal/bugs/5303-an-expired-key-returned-at-a-restored-standby.md.
 func (e *Evaluator) mayHaveShownExpired(items []kv.Item) bool {
 	shown := min(e.coldAt(), e.now.Wall) // The clocks may have been put back since.
 	return slices.ContainsFunc(items, func(item kv.Item) bool { return item.Expires != 0 && item.Expires <= shown })

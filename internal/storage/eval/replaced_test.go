@@ -112,7 +112,7 @@ func TestAnAdoptedHomeVouchesForNothingBeforeItHasAnotherStandby(t *testing.T) {
 	}
 }
 
-// See journal/2903-a-failover-erased-a-final-figure.md.
+// See journal/bugs/2903-a-failover-erased-a-final-figure.md.
 func TestARetiredHomeStillGivesItsFigure(t *testing.T) {
 	for name, hearsFirst := range map[string]bool{"it had dropped the standby": true, "it hears of both at once": false} {
 		r := newHomeWithLaggard(t)

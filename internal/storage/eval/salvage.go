@@ -149,7 +149,7 @@ func (e salvager) salvage(s Salvage) (answer Salvaged, err error) {
 // unsentWithin returns the earliest first write of a leader that lies within the new home's cut, although the new home was never
 // sent it. There is one only if the range has gone back, so that the cut is from a history that it has lost. That leader
 // may be from after the restore, with clocks that went back too, and the new home then lacks all that it wrote.
-// See journal/2621-a-cut-off-from-a-lost-history.md.
+// See journal/bugs/2621-a-cut-off-from-a-lost-history.md.
 func (o *Backlog) unsentWithin(newHome keyspace.TableID, cut kv.Timestamp) (_ kv.Version, found bool) {
 	if newHome == 0 {
 		return 0, false

@@ -3,7 +3,7 @@ package eval
 import "github.com/cellstone/cellstone/internal/model/kv"
 
 // Thrift says how hard a range must try to make no entries, because they would use up its nodes' reserve of disk space.
-// It concerns the entries that no client's write asks for. See journal/1311.
+// It concerns the entries that no client's write asks for. See journal/bugs/1311.
 type Thrift int
 
 // The degrees of Thrift.

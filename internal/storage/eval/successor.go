@@ -17,7 +17,7 @@ import (
 //     complete and close behind, or a slow backfill would stop the writers. The directory waits for every range to say so,
 //     and for the copy to have all that was written before.
 //
-// See journal/5049-acknowledgments-stated-a-replaced-standbys-lag.md.
+// See journal/bugs/5049-acknowledgments-stated-a-replaced-standbys-lag.md.
 
 // countingSlack is how much further behind than the standby an incoming copy may be when it is counted. It is twice the
 // directory's own slack, because a home sees a lag later than the directory does.

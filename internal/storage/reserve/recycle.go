@@ -13,7 +13,7 @@ import (
 // that they replace go back to it, so there is no limit to the starts on a disk that stays full.
 //
 // Such a file is never truncated, because another program would take its blocks. It keeps its old contents while it is
-// in the reserve, and they are overwritten with padding when it is taken again. See journal/1106.
+// in the reserve, and they are overwritten with padding when it is taken again. See journal/bugs/1106.
 
 // keepsBlocks reports whether a file keeps its unused blocks when it is closed, so that they can return to the reserve.
 func (pool Pool) keepsBlocks(taken bool) bool { return taken && pool.Padding != nil }

@@ -66,7 +66,7 @@ func (s *Store) bufferedBacklog(bounds keyspace.Bounds, after kv.Timestamp) (_ k
 
 // writeBacklog begins each deletion where the last one ended. Pebble cuts a memtable's range deletions wherever they
 // overlap, and does so again for the first read after each. If n of them all began at zero, they would make n*n/2
-// pieces. See journal/1082.
+// pieces. See journal/bugs/1082.
 func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bounds, b *buffer) {
 	if b.trimmed && h.backlogStart <= b.floor {
 		s.deleteExtent(batch, tree.Extent{Start: backlogKey(bounds, h.backlogStart), End: backlogKey(bounds, b.floor+1)})

@@ -3,7 +3,7 @@ package store
 import "math"
 
 // GapKeys is how many deleted keys a read in order steps over before it yields a gap, which lets its caller end a
-// page. They take about two milliseconds. See journal/1310.
+// page. They take about two milliseconds. See journal/bugs/1310.
 const GapKeys = 8192
 
 // gapSize is what a gap counts for in a page whose size is given in bytes.

@@ -23,7 +23,7 @@ const overlaySize = 512
 //
 // Only the changes that add a key to the section are sorted. A deletion yields nothing, so no caller could stop a read
 // that went through the buffers once for every few hundred deletions. Each key of the tree is looked up in the buffers
-// instead. See journal/1083. A gap is yielded for every GapKeys deleted keys of the tree.
+// instead. See journal/bugs/1083. A gap is yielded for every GapKeys deleted keys of the tree.
 func (s *Store) latest(bounds keyspace.Bounds, e tree.Extent) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		gaps := newGapCounter()
@@ -73,7 +73,7 @@ func (s *Store) pairsUnder(buffers writeBuffers, e tree.Extent, gaps *gapCounter
 		if err := it.Close(); err != nil && wanted {
 			yield(pair{}, tree.Classify(err))
 		} else if wanted && gaps.due() {
-			yield(gaps.takeGap(), nil) // In the next extent it would be out of order. See journal/1463.
+			yield(gaps.takeGap(), nil) // In the next extent it would be out of order. See journal/bugs/1463.
 		}
 	}
 }
@@ -92,7 +92,7 @@ func (s *Store) valueUnder(buffers writeBuffers, it *pebble.Iterator) ([]byte, e
 // bufferedValue returns what a key's latest change leaves in the key's section, or nil if it leaves nothing.
 //
 // The latest change decides even if it does not affect the expiry index. An older one, in the buffer that is being
-// flushed, may have removed an expiry that Pebble still has. See journal/500.
+// flushed, may have removed an expiry that Pebble still has. See journal/bugs/500.
 func (s *Store) bufferedValue(buffers writeBuffers, dataKey []byte) (value []byte, changed bool) {
 	sec := tree.Section(dataKey[0])
 	p, key := tree.SplitDataKey(dataKey)

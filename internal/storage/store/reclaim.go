@@ -14,7 +14,7 @@ import (
 )
 
 // Pebble frees the space of deleted and replaced data as a side effect of later writes. A node that is short of space
-// refuses those, so it calls Reclaim instead. See journal/5123.
+// refuses those, so it calls Reclaim instead. See journal/bugs/5123.
 
 const (
 	// maxGarbageWhenShort replaces maxGarbage while the disk is short of space.

@@ -11,7 +11,7 @@ import (
 // sizes apart from the compactions that move a table. Pebble 2.1 may update such a table's size without its lock.
 //
 // Only a compaction that has begun says whether it is a move, and it then holds Pebble's lock, for which a reader may be
-// waiting. So each takes its turn before it is started, and all but the moves end their turns as they begin. See journal/5523.
+// waiting. So each takes its turn before it is started, and all but the moves end their turns as they begin. See journal/bugs/5523.
 type scheduler struct {
 	turn chan struct{} // It is full while a reader or a compaction has its turn.
 	wake chan struct{}

@@ -20,7 +20,7 @@ import (
 //   - The node refuses clients' writes while the largest usual compaction still fits. See CompactionRoom.
 //   - A compaction that reaches the last of the free space all the same is cancelled, and Pebble deletes its output.
 //
-// See journal/1104 and 1200.
+// See journal/bugs/1104 and 1200.
 
 const (
 	stagingCategory    vfs.DiskWriteCategory = "snapshot-staging"

@@ -15,7 +15,11 @@ func (f Format) Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	if f == JSONLines && checkLinesInParallel(ctx, file, size) == nil {
 		return nil
 	}
-	for _, err := range f.Read(io.NewSectionReader(file, 0, size)) {
+	return checkInOrder(ctx, f, file, size)
+}
+
+func checkInOrder(ctx context.Context, r Reader, file io.ReaderAt, size int64) error {
+	for _, err := range r.Read(io.NewSectionReader(file, 0, size)) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}

@@ -2,8 +2,6 @@ package rowfile
 
 import (
 	"bufio"
-	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,37 +23,26 @@ var columnNames = [columnCount]string{"key", "value", "expires", "escaped"}
 // escapedMark is in the column "escaped" of a row that has an escaped field.
 const escapedMark = "yes"
 
-type csvWriter struct{ records *csv.Writer }
+type csvWriter struct{ *ColumnWriter }
 
-func newCSVWriter(w io.Writer, separator rune) csvWriter {
-	records := csv.NewWriter(bufio.NewWriterSize(w, 64<<10))
-	records.Comma = separator
-	_ = records.Write(columnNames[:]) // It is only buffered.
-	return csvWriter{records}
+func newCSVWriter(w io.Writer, f Format) csvWriter {
+	return csvWriter{f.NewColumnWriter(w, columnNames[:escapedColumn]...)}
 }
 
 func (w csvWriter) Write(row Row) error {
-	record := [columnCount]string{row.Key, string(row.Value), row.expiry()}
-	awkward := ""
-	if w.records.Comma == '\t' {
-		awkward = awkwardBesideTabs
-	}
-	for _, column := range []int{keyColumn, valueColumn} {
-		if needsEscape(record[column], awkward) {
-			record[column], record[escapedColumn] = escape(record[column], awkward), escapedMark
-		}
-	}
-	return w.records.Write(record[:])
-}
-
-func (w csvWriter) Flush() error {
-	w.records.Flush()
-	return w.records.Error()
+	return w.ColumnWriter.Write(row.Key, string(row.Value), row.expiry())
 }
 
 func readCSV(r io.Reader, yield func(Row) bool) error {
+	return readRecords(r, parseHeader, (*header).parseRow, yield)
+}
+
+// readRecords gives the first record of a file to parseHeader, and each later one to parseRow.
+func readRecords[Header, Row any](
+	r io.Reader, parseHeader func([]field, byte) (*Header, error), parseRow func(*Header, []field) (Row, error), yield func(Row) bool,
+) error {
 	records := recordReader{text: bufio.NewReaderSize(r, 64<<10)}
-	var columns *header
+	var columns *Header
 	for {
 		record, line, err := records.next()
 		var row Row
@@ -70,7 +57,7 @@ func readCSV(r io.Reader, yield func(Row) bool) error {
 		case columns == nil:
 			columns, err = parseHeader(record, records.separator)
 		default:
-			if row, err = columns.parseRow(record); err == nil && !yield(row) {
+			if row, err = parseRow(columns, record); err == nil && !yield(row) {
 				return nil
 			}
 		}
@@ -92,37 +79,45 @@ func isBinary(field string) bool { return !utf8.ValidString(field) || strings.Co
 // A header is what the first line says of the rows.
 type header struct {
 	dialect
-	columns []int // Which column each field of a record is, or -1 for a field with no name.
+	columns  []int // Which column each field of a record is, or -1 for a field with no name.
+	required int   // So many of the first columns must be in every record.
 }
 
-// columnNamed returns -1 if no column has the name.
-func columnNamed(name string) int {
-	return slices.IndexFunc(columnNames[:], func(known string) bool { return strings.EqualFold(known, name) })
+// indexOf returns -1 if no column has the name.
+func indexOf(columns []string, name string) int {
+	return slices.IndexFunc(columns, func(known string) bool { return strings.EqualFold(known, name) })
 }
 
 func parseHeader(record []field, separator byte) (*header, error) {
-	h := &header{dialect: dialectOf(record, separator)}
+	return headerOf(record, separator, columnNames[:], expiresColumn, "key, value and perhaps expires")
+}
+
+// headerOf reads a first line that has only some known names. So many of those are required.
+func headerOf(record []field, separator byte, names []string, required int, wanted string) (*header, error) {
+	h := &header{dialect: dialectOf(record, separator, names), required: required}
 	for _, f := range record {
-		column := columnNamed(f.text)
+		column := indexOf(names, f.text)
 		switch {
 		case column < 0 && f.text != "":
-			return nil, fmt.Errorf("the first line must name the columns key, value and perhaps expires, and %.40q is none of them", f.text)
+			return nil, fmt.Errorf("the first line must name the columns %s, and %.40q is none of them", wanted, f.text)
 		case column >= 0 && slices.Contains(h.columns, column):
-			return nil, fmt.Errorf("two columns are called %s", columnNames[column])
+			return nil, fmt.Errorf("two columns are called %s", names[column])
 		}
 		h.columns = append(h.columns, column)
 	}
-	if !slices.Contains(h.columns, keyColumn) || !slices.Contains(h.columns, valueColumn) {
-		return nil, errors.New("the first line must name the columns key and value")
+	for column := range required {
+		if !slices.Contains(h.columns, column) {
+			return nil, fmt.Errorf("the first line must name the columns %s", strings.Join(names[:required], " and "))
+		}
 	}
 	return h, nil
 }
 
-func (h *header) parseRow(record []field) (_ Row, err error) {
+// readFields puts the texts of a record in the order of the header's names.
+func (h *header) readFields(fields []string, record []field) (err error) {
 	if err := h.checkIsData(record); err != nil {
-		return Row{}, err
+		return err
 	}
-	var fields [columnCount]string
 	for i, f := range record {
 		if i < len(h.columns) && h.columns[i] >= 0 {
 			fields[h.columns[i]], err = h.textOf(f, i)
@@ -130,13 +125,21 @@ func (h *header) parseRow(record []field) (_ Row, err error) {
 			err = fmt.Errorf("field %d is in no column; put quotes around a value that holds the separator", i+1)
 		}
 		if err != nil {
-			return Row{}, err
+			return err
 		}
 	}
 	for _, missing := range h.columns[min(len(record), len(h.columns)):] {
-		if missing == keyColumn || missing == valueColumn {
-			return Row{}, fmt.Errorf("it has no %s", columnNames[missing])
+		if 0 <= missing && missing < h.required {
+			return fmt.Errorf("it has no %s", h.names[missing])
 		}
+	}
+	return nil
+}
+
+func (h *header) parseRow(record []field) (_ Row, err error) {
+	var fields [columnCount]string
+	if err := h.readFields(fields[:], record); err != nil {
+		return Row{}, err
 	}
 	switch fields[escapedColumn] {
 	case "":

@@ -14,6 +14,7 @@ import (
 type dialect struct {
 	header    []field
 	separator byte
+	names     []string // Of all the columns that the file may have.
 
 	padded bool // Some name has spaces around it, as in a file that was typed.
 
@@ -22,9 +23,9 @@ type dialect struct {
 	mayBeDump bool
 }
 
-func dialectOf(header []field, separator byte) dialect {
+func dialectOf(header []field, separator byte, names []string) dialect {
 	return dialect{
-		header: slices.Clone(header), separator: separator,
+		header: slices.Clone(header), separator: separator, names: names,
 		padded:    slices.ContainsFunc(header, func(f field) bool { return f.text != "" && f.before+f.after != "" }),
 		mayBeDump: (separator == '\t' || separator == '|') && !header[0].quoted,
 	}
@@ -100,7 +101,7 @@ func (d dialect) isHeader(record []field) bool {
 	named := 0
 	for i, f := range record {
 		switch {
-		case columnNamed(strings.Trim(f.text, byteOrderMark+`"`)) >= 0:
+		case indexOf(d.names, strings.Trim(f.text, byteOrderMark+`"`)) >= 0:
 			named++
 		case f.text != "" || i < len(d.header) && d.header[i].text != "":
 			return false

@@ -1,8 +1,9 @@
 // Package rowfile reads and writes files of keys and values, as JSON Lines, CSV or TSV. Any bytes and expiries survive the
-// round trip. A file is read rightly or refused with its line. docs/export.md describes the formats.
+// round trip. A file is read rightly or refused with its line. docs/applications/export.md describes the formats.
 package rowfile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -53,13 +54,16 @@ type Writer interface {
 
 // NewWriter returns a Writer of the format.
 func (f Format) NewWriter(w io.Writer) Writer {
-	switch f {
-	case CSV:
-		return newCSVWriter(w, ',')
-	case TSV:
-		return newCSVWriter(w, '\t')
+	if f == CSV || f == TSV {
+		return newCSVWriter(w, f)
 	}
 	return newJSONWriter(w)
+}
+
+// A Reader is a way to read files.
+type Reader interface {
+	Read(io.Reader) iter.Seq2[Row, error]
+	Check(ctx context.Context, file io.ReaderAt, size int64) error
 }
 
 // Read yields the rows of a file, and stops after an error. A table can store each row that it yields.
@@ -68,10 +72,15 @@ func (f Format) Read(r io.Reader) iter.Seq2[Row, error] {
 	if f != JSONLines {
 		read = readCSV
 	}
+	return rowsOf(r, read)
+}
+
+// rowsOf yields what a function reads from the text of a file.
+func rowsOf[Row any](r io.Reader, read func(io.Reader, func(Row) bool) error) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		text := transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 		if err := read(text, func(row Row) bool { return yield(row, nil) }); err != nil {
-			yield(Row{}, err)
+			yield(*new(Row), err)
 		}
 	}
 }

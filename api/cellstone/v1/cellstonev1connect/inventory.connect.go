@@ -42,14 +42,24 @@ const (
 	InventoryServicePlaceProcedure = "/cellstone.v1.InventoryService/Place"
 	// InventoryServiceCancelProcedure is the fully-qualified name of the InventoryService's Cancel RPC.
 	InventoryServiceCancelProcedure = "/cellstone.v1.InventoryService/Cancel"
+	// InventoryServiceReturnProcedure is the fully-qualified name of the InventoryService's Return RPC.
+	InventoryServiceReturnProcedure = "/cellstone.v1.InventoryService/Return"
+	// InventoryServiceUpdateProcedure is the fully-qualified name of the InventoryService's Update RPC.
+	InventoryServiceUpdateProcedure = "/cellstone.v1.InventoryService/Update"
 	// InventoryServiceGetCartProcedure is the fully-qualified name of the InventoryService's GetCart
 	// RPC.
 	InventoryServiceGetCartProcedure = "/cellstone.v1.InventoryService/GetCart"
+	// InventoryServiceListCartsProcedure is the fully-qualified name of the InventoryService's
+	// ListCarts RPC.
+	InventoryServiceListCartsProcedure = "/cellstone.v1.InventoryService/ListCarts"
 	// InventoryServiceGetKeyProcedure is the fully-qualified name of the InventoryService's GetKey RPC.
 	InventoryServiceGetKeyProcedure = "/cellstone.v1.InventoryService/GetKey"
 	// InventoryServiceAddStockProcedure is the fully-qualified name of the InventoryService's AddStock
 	// RPC.
 	InventoryServiceAddStockProcedure = "/cellstone.v1.InventoryService/AddStock"
+	// InventoryServiceImportStockProcedure is the fully-qualified name of the InventoryService's
+	// ImportStock RPC.
+	InventoryServiceImportStockProcedure = "/cellstone.v1.InventoryService/ImportStock"
 	// InventoryServiceGetStockProcedure is the fully-qualified name of the InventoryService's GetStock
 	// RPC.
 	InventoryServiceGetStockProcedure = "/cellstone.v1.InventoryService/GetStock"
@@ -65,12 +75,20 @@ type InventoryServiceClient interface {
 	Place(context.Context, *v1.PlaceRequest) (*v1.CartResponse, error)
 	// Cancel frees the units of a hold or an order. It also stops any late call with the cart's id.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error)
+	// Return takes back part of an order, once for each request id. A later cancel frees only the rest.
+	Return(context.Context, *v1.ReturnRequest) (*v1.CartResponse, error)
+	// Update replaces an order's text, or makes it final.
+	Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
+	// ListCarts returns a page of carts, archived ones included. Each that exists throughout is listed once, in no promised order.
+	ListCarts(context.Context, *v1.ListCartsRequest) (*v1.ListCartsResponse, error)
 	// GetKey reads one of the keys that Place and Cancel have written for a customer.
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
 	AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error)
+	// ImportStock adds units of many items. It is no transaction: after an error, repeat it with the same request_id.
+	ImportStock(context.Context, *v1.ImportStockRequest) (*v1.ImportStockResponse, error)
 	// GetStock counts the units of an item that are in no cart, in the whole fleet.
 	GetStock(context.Context, *v1.GetStockRequest) (*v1.GetStockResponse, error)
 }
@@ -110,10 +128,28 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		_return: connect.NewClient[v1.ReturnRequest, v1.CartResponse](
+			httpClient,
+			baseURL+InventoryServiceReturnProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("Return")),
+			connect.WithClientOptions(opts...),
+		),
+		update: connect.NewClient[v1.UpdateRequest, v1.CartResponse](
+			httpClient,
+			baseURL+InventoryServiceUpdateProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("Update")),
+			connect.WithClientOptions(opts...),
+		),
 		getCart: connect.NewClient[v1.GetCartRequest, v1.CartResponse](
 			httpClient,
 			baseURL+InventoryServiceGetCartProcedure,
 			connect.WithSchema(inventoryServiceMethods.ByName("GetCart")),
+			connect.WithClientOptions(opts...),
+		),
+		listCarts: connect.NewClient[v1.ListCartsRequest, v1.ListCartsResponse](
+			httpClient,
+			baseURL+InventoryServiceListCartsProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("ListCarts")),
 			connect.WithClientOptions(opts...),
 		),
 		getKey: connect.NewClient[v1.GetKeyRequest, v1.GetKeyResponse](
@@ -128,6 +164,12 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("AddStock")),
 			connect.WithClientOptions(opts...),
 		),
+		importStock: connect.NewClient[v1.ImportStockRequest, v1.ImportStockResponse](
+			httpClient,
+			baseURL+InventoryServiceImportStockProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("ImportStock")),
+			connect.WithClientOptions(opts...),
+		),
 		getStock: connect.NewClient[v1.GetStockRequest, v1.GetStockResponse](
 			httpClient,
 			baseURL+InventoryServiceGetStockProcedure,
@@ -139,14 +181,18 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 
 // inventoryServiceClient implements InventoryServiceClient.
 type inventoryServiceClient struct {
-	newCartId *connect.Client[v1.NewCartIdRequest, v1.NewCartIdResponse]
-	hold      *connect.Client[v1.HoldRequest, v1.CartResponse]
-	place     *connect.Client[v1.PlaceRequest, v1.CartResponse]
-	cancel    *connect.Client[v1.CancelRequest, v1.CartResponse]
-	getCart   *connect.Client[v1.GetCartRequest, v1.CartResponse]
-	getKey    *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
-	addStock  *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
-	getStock  *connect.Client[v1.GetStockRequest, v1.GetStockResponse]
+	newCartId   *connect.Client[v1.NewCartIdRequest, v1.NewCartIdResponse]
+	hold        *connect.Client[v1.HoldRequest, v1.CartResponse]
+	place       *connect.Client[v1.PlaceRequest, v1.CartResponse]
+	cancel      *connect.Client[v1.CancelRequest, v1.CartResponse]
+	_return     *connect.Client[v1.ReturnRequest, v1.CartResponse]
+	update      *connect.Client[v1.UpdateRequest, v1.CartResponse]
+	getCart     *connect.Client[v1.GetCartRequest, v1.CartResponse]
+	listCarts   *connect.Client[v1.ListCartsRequest, v1.ListCartsResponse]
+	getKey      *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
+	addStock    *connect.Client[v1.AddStockRequest, v1.AddStockResponse]
+	importStock *connect.Client[v1.ImportStockRequest, v1.ImportStockResponse]
+	getStock    *connect.Client[v1.GetStockRequest, v1.GetStockResponse]
 }
 
 // NewCartId calls cellstone.v1.InventoryService.NewCartId.
@@ -185,9 +231,36 @@ func (c *inventoryServiceClient) Cancel(ctx context.Context, req *v1.CancelReque
 	return nil, err
 }
 
+// Return calls cellstone.v1.InventoryService.Return.
+func (c *inventoryServiceClient) Return(ctx context.Context, req *v1.ReturnRequest) (*v1.CartResponse, error) {
+	response, err := c._return.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Update calls cellstone.v1.InventoryService.Update.
+func (c *inventoryServiceClient) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.CartResponse, error) {
+	response, err := c.update.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetCart calls cellstone.v1.InventoryService.GetCart.
 func (c *inventoryServiceClient) GetCart(ctx context.Context, req *v1.GetCartRequest) (*v1.CartResponse, error) {
 	response, err := c.getCart.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListCarts calls cellstone.v1.InventoryService.ListCarts.
+func (c *inventoryServiceClient) ListCarts(ctx context.Context, req *v1.ListCartsRequest) (*v1.ListCartsResponse, error) {
+	response, err := c.listCarts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -206,6 +279,15 @@ func (c *inventoryServiceClient) GetKey(ctx context.Context, req *v1.GetKeyReque
 // AddStock calls cellstone.v1.InventoryService.AddStock.
 func (c *inventoryServiceClient) AddStock(ctx context.Context, req *v1.AddStockRequest) (*v1.AddStockResponse, error) {
 	response, err := c.addStock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ImportStock calls cellstone.v1.InventoryService.ImportStock.
+func (c *inventoryServiceClient) ImportStock(ctx context.Context, req *v1.ImportStockRequest) (*v1.ImportStockResponse, error) {
+	response, err := c.importStock.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -231,12 +313,20 @@ type InventoryServiceHandler interface {
 	Place(context.Context, *v1.PlaceRequest) (*v1.CartResponse, error)
 	// Cancel frees the units of a hold or an order. It also stops any late call with the cart's id.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CartResponse, error)
+	// Return takes back part of an order, once for each request id. A later cancel frees only the rest.
+	Return(context.Context, *v1.ReturnRequest) (*v1.CartResponse, error)
+	// Update replaces an order's text, or makes it final.
+	Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error)
 	// GetCart reads a cart.
 	GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error)
+	// ListCarts returns a page of carts, archived ones included. Each that exists throughout is listed once, in no promised order.
+	ListCarts(context.Context, *v1.ListCartsRequest) (*v1.ListCartsResponse, error)
 	// GetKey reads one of the keys that Place and Cancel have written for a customer.
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
 	// AddStock adds or removes units of an item.
 	AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error)
+	// ImportStock adds units of many items. It is no transaction: after an error, repeat it with the same request_id.
+	ImportStock(context.Context, *v1.ImportStockRequest) (*v1.ImportStockResponse, error)
 	// GetStock counts the units of an item that are in no cart, in the whole fleet.
 	GetStock(context.Context, *v1.GetStockRequest) (*v1.GetStockResponse, error)
 }
@@ -272,10 +362,28 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("Cancel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceReturnHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceReturnProcedure,
+		svc.Return,
+		connect.WithSchema(inventoryServiceMethods.ByName("Return")),
+		connect.WithHandlerOptions(opts...),
+	)
+	inventoryServiceUpdateHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceUpdateProcedure,
+		svc.Update,
+		connect.WithSchema(inventoryServiceMethods.ByName("Update")),
+		connect.WithHandlerOptions(opts...),
+	)
 	inventoryServiceGetCartHandler := connect.NewUnaryHandlerSimple(
 		InventoryServiceGetCartProcedure,
 		svc.GetCart,
 		connect.WithSchema(inventoryServiceMethods.ByName("GetCart")),
+		connect.WithHandlerOptions(opts...),
+	)
+	inventoryServiceListCartsHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceListCartsProcedure,
+		svc.ListCarts,
+		connect.WithSchema(inventoryServiceMethods.ByName("ListCarts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	inventoryServiceGetKeyHandler := connect.NewUnaryHandlerSimple(
@@ -288,6 +396,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		InventoryServiceAddStockProcedure,
 		svc.AddStock,
 		connect.WithSchema(inventoryServiceMethods.ByName("AddStock")),
+		connect.WithHandlerOptions(opts...),
+	)
+	inventoryServiceImportStockHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceImportStockProcedure,
+		svc.ImportStock,
+		connect.WithSchema(inventoryServiceMethods.ByName("ImportStock")),
 		connect.WithHandlerOptions(opts...),
 	)
 	inventoryServiceGetStockHandler := connect.NewUnaryHandlerSimple(
@@ -306,12 +420,20 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServicePlaceHandler.ServeHTTP(w, r)
 		case InventoryServiceCancelProcedure:
 			inventoryServiceCancelHandler.ServeHTTP(w, r)
+		case InventoryServiceReturnProcedure:
+			inventoryServiceReturnHandler.ServeHTTP(w, r)
+		case InventoryServiceUpdateProcedure:
+			inventoryServiceUpdateHandler.ServeHTTP(w, r)
 		case InventoryServiceGetCartProcedure:
 			inventoryServiceGetCartHandler.ServeHTTP(w, r)
+		case InventoryServiceListCartsProcedure:
+			inventoryServiceListCartsHandler.ServeHTTP(w, r)
 		case InventoryServiceGetKeyProcedure:
 			inventoryServiceGetKeyHandler.ServeHTTP(w, r)
 		case InventoryServiceAddStockProcedure:
 			inventoryServiceAddStockHandler.ServeHTTP(w, r)
+		case InventoryServiceImportStockProcedure:
+			inventoryServiceImportStockHandler.ServeHTTP(w, r)
 		case InventoryServiceGetStockProcedure:
 			inventoryServiceGetStockHandler.ServeHTTP(w, r)
 		default:
@@ -339,8 +461,20 @@ func (UnimplementedInventoryServiceHandler) Cancel(context.Context, *v1.CancelRe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.Cancel is not implemented"))
 }
 
+func (UnimplementedInventoryServiceHandler) Return(context.Context, *v1.ReturnRequest) (*v1.CartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.Return is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) Update(context.Context, *v1.UpdateRequest) (*v1.CartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.Update is not implemented"))
+}
+
 func (UnimplementedInventoryServiceHandler) GetCart(context.Context, *v1.GetCartRequest) (*v1.CartResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.GetCart is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) ListCarts(context.Context, *v1.ListCartsRequest) (*v1.ListCartsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.ListCarts is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error) {
@@ -349,6 +483,10 @@ func (UnimplementedInventoryServiceHandler) GetKey(context.Context, *v1.GetKeyRe
 
 func (UnimplementedInventoryServiceHandler) AddStock(context.Context, *v1.AddStockRequest) (*v1.AddStockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.AddStock is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) ImportStock(context.Context, *v1.ImportStockRequest) (*v1.ImportStockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellstone.v1.InventoryService.ImportStock is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) GetStock(context.Context, *v1.GetStockRequest) (*v1.GetStockResponse, error) {

@@ -78,6 +78,13 @@ func (a *app) alterInventoryCommand() *cobra.Command {
 		carts, err := a.alter(cmd.Context(), adminapi.TableChange{
 			Name: inventory.Carts.Name(args[0]), Feed: ifGiven(cmd, "feed", feed), Durable: ifGiven(cmd, "wait-remote", durable),
 		})
+		for _, part := range []inventory.Table{inventory.Items, inventory.Archive} { // Only backups read these feeds.
+			if err == nil && cmd.Flags().Changed("feed") {
+				if _, failure := a.alter(cmd.Context(), adminapi.TableChange{Name: part.Name(args[0]), Feed: &feed}); failure != nil {
+					err = fail(exitUnknown, "not_finished", "the carts have the new feed, but %s may not: %v", part.Name(args[0]), failure).advise("Run this again.")
+				}
+			}
+		}
 		if err != nil {
 			return cannot("alter inventory "+brief(args[0]), err)
 		}

@@ -40,10 +40,14 @@ func (a *app) createBackupCommand() *cobra.Command {
 machine, or into S3-compatible storage. Clients go on meanwhile. A backup that
 fails leaves the folder empty.
 
+With --incremental it adds to the backups there, if there are any. It then copies
+only the changes of each table or inventory that has a feed, and the others in full.
+
 For a bucket, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT_URL
 unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`,
 	}
 	options := a.backupOptions(cmd)
+	cmd.Flags().BoolVar(&options.Incremental, "incremental", false, "add the changes since the last backup in that place")
 	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return cannot("back up into "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
@@ -51,7 +55,7 @@ unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`
 			if err != nil {
 				return err
 			}
-			return a.say(backupFields(m), "Backup %s is in %s: %s.", m.ID, args[0], backupSummary(m))
+			return a.say(linkFields(m), "Backup %s is in %s: %s.", m.ID, args[0], backupSummary(m))
 		}))
 	}
 	return cmd
@@ -69,7 +73,11 @@ func (a *app) verifyBackupCommand() *cobra.Command {
 			failed.exit = exitFailed // It is a check.
 			return cannot("verify "+args[0], &failed)
 		}
-		return a.say(backupFields(m), "Backup %s is whole: %s.", m.ID, backupSummary(m))
+		object := linkFields(m)
+		if object["first_cut"] = m.FirstCut(); m.Previous != nil {
+			return a.say(object, "Every backup since %s is whole. The last, %s, has %s.", m.FirstCut().Format(cutLayout), m.ID, backupSummary(m))
+		}
+		return a.say(object, "Backup %s is whole: %s.", m.ID, backupSummary(m))
 	}
 	return cmd
 }
@@ -81,17 +89,22 @@ func (a *app) restoreBackupCommand() *cobra.Command {
 damaged, or if one of its tables has keys in the fleet. If it is interrupted, run
 it again. Start the fleet's clients only afterwards.
 
-With --table and --as, it restores one table under a new name, beside live data.`,
-		Example: "  cellstone backup restore s3://backups/monday --table orders --as orders-monday",
+With --as, it restores one table or inventory under a new name, beside live data.
+With --at, it restores any moment that incremental backups cover.`,
+		Example: "  cellstone backup restore s3://backups/shop --table prices --as prices-before --at 2027-01-10T09:30:00Z\n" +
+			"  cellstone backup restore s3://backups/shop --inventory default --as before --at 2h",
 	}
 	options := a.backupOptions(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "only check the backup and the fleet")
 	cmd.Flags().StringVar(&options.Table, "table", "", "restore only this table of the backup")
-	cmd.Flags().StringVar(&options.As, "as", "", "give that table this `name`")
+	cmd.Flags().StringVar(&options.Inventory, "inventory", "", "restore only this inventory of the backup")
+	cmd.Flags().StringVar(&options.As, "as", "", "give that table or inventory this `name`")
+	cmd.Flags().Func("at", "restore this `time`, and not the last backup's: RFC 3339, or a duration before now", setMoment(&options.At))
+	cmd.MarkFlagsMutuallyExclusive("table", "inventory")
 	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if options.As != "" && options.Table == "" {
-			return badUsage("--as needs --table")
+		if options.As != "" && options.Table == "" && options.Inventory == "" {
+			return badUsage("--as needs --table or --inventory")
 		}
 		return cannot("restore "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
 			c, err := a.connect()
@@ -104,6 +117,7 @@ With --table and --as, it restores one table under a new name, beside live data.
 			if err != nil {
 				return err
 			}
+			defer r.Close()
 			return a.restore(ctx, r, *dryRun)
 		}))
 	}
@@ -174,9 +188,22 @@ func backupFields(m *backup.Manifest) fields {
 	return fields{"id": m.ID, "cut": m.Time(), "cut_version": m.Cut, "tables": m.Tables, "keys": keys, "bytes": bytes}
 }
 
+// linkFields describes one backup of a chain.
+func linkFields(m *backup.Manifest) fields {
+	object := backupFields(m)
+	object["incremental"], object["changes"], object["in_full"] = m.IsIncrement(), m.Changes(), list(m.InFull())
+	return object
+}
+
+const cutLayout = "2006-01-02T15:04:05.000Z"
+
 func backupSummary(m *backup.Manifest) string {
 	keys, bytes := m.Totals()
-	return fmt.Sprintf("%s of %s in %s, as of %s", count(keys, "key"), count(len(m.Tables), "table"), size(uint64(bytes)), m.Time().Format("2006-01-02T15:04:05.000Z"))
+	if m.IsIncrement() {
+		return fmt.Sprintf("%s, and %s of %s copied in full, in %s, as of %s",
+			count(m.Changes(), "change"), count(keys, "key"), count(len(m.InFull()), "table"), size(uint64(bytes)), m.Time().Format(cutLayout))
+	}
+	return fmt.Sprintf("%s of %s in %s, as of %s", count(keys, "key"), count(len(m.Tables), "table"), size(uint64(bytes)), m.Time().Format(cutLayout))
 }
 
 // throughAnyNode runs work that outlasts the loss of the node that it talks to.

@@ -77,8 +77,10 @@ func (a *app) benchCarts(ctx context.Context, b *cartsBench, file string) (err e
 	if b.Cells, err = a.prepareInventory(ctx, adminapi.InventorySpec{Name: b.Inventory, Shards: b.shards}); err != nil {
 		return err
 	}
-	if b.Durable, err = a.isDurable(ctx, b.Inventory); err != nil {
+	if durable, err := a.isDurable(ctx, b.Inventory); err != nil {
 		return err
+	} else if durable {
+		b.Failovers = a.failoverRecords
 	}
 	if b.Copies > 1 {
 		b.Cells = a.cellOfCopy(b.Cells, b.Copy)
@@ -148,6 +150,15 @@ func (a *app) isDurable(ctx context.Context, name string) (durable bool, err err
 		return err
 	})
 	return durable, err
+}
+
+func (a *app) failoverRecords(ctx context.Context) (records []adminapi.FailoverRecord, err error) {
+	err = a.ask(ctx, func(ctx context.Context, node contact) error {
+		status, err := node.fleetStatus(ctx)
+		records = status.Failovers
+		return err
+	})
+	return records, err
 }
 
 // cellOfCopy returns the cell of the first address. If none was given, the copies go round the cells.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -16,8 +17,9 @@ import (
 )
 
 func (a *app) cartCommand() *cobra.Command {
-	return noun("cart", "Hold, place, cancel and read carts",
-		a.cartNewCommand(), a.cartHoldCommand(), a.cartPlaceCommand(), a.cartCancelCommand(), a.cartGetCommand(), a.cartKeyCommand())
+	return noun("cart", "Hold, place, change, read and list carts",
+		a.cartNewCommand(), a.cartHoldCommand(), a.cartPlaceCommand(), a.cartCancelCommand(), a.cartReturnCommand(), a.cartUpdateCommand(),
+		a.cartGetCommand(), a.cartListCommand(), a.cartExportCommand(), a.cartKeyCommand())
 }
 
 // onInventory completes a command that works on one inventory. Its action, such as "place cart", is for errors.
@@ -132,11 +134,10 @@ func (a *app) printCart(id string, cart client.Cart, err error) error {
 	if err != nil {
 		return a.printUnmet(fields{"id": id}, err)
 	}
-	object := fields{"id": id, "applied": true, "state": cart.State, "lines": list(cart.Lines), "duplicate": cart.Duplicate}
-	setText(object, "order", cart.Order)
-	text := string(cart.State)
-	if !cart.Expires.IsZero() {
-		object["expires"] = cart.Expires.UTC().Format(time.RFC3339Nano)
+	object, text := cartFields(cart), string(cart.State)
+	object["applied"], object["duplicate"] = true, cart.Duplicate
+	if cart.Final {
+		text += ", final"
 	}
 	if cart.State == client.CartHeld {
 		text += " until " + cart.Expires.UTC().Format(time.RFC3339)
@@ -144,14 +145,51 @@ func (a *app) printCart(id string, cart client.Cart, err error) error {
 	for _, line := range cart.Lines {
 		text += fmt.Sprintf("\n  %s=%d", line.Item, line.Quantity)
 	}
+	if len(cart.Returned) > 0 {
+		text += "\n  returned " + linesText(cart.Returned)
+	}
+	if len(cart.Scrapped) > 0 {
+		text += "\n  not restocked " + linesText(cart.Scrapped)
+	}
 	if len(cart.Order) > 0 {
 		text += fmt.Sprintf("\n  order %q", cart.Order)
+	}
+	if cart.Version != 0 {
+		text += fmt.Sprintf("\n  version %d", cart.Version)
 	}
 	if cart.ShardClosed {
 		object["shard_closed"] = true
 		a.progress("The cart's cell was failed over. Later changes may be missing until its shard reopens.")
 	}
 	return a.say(object, "%s", text)
+}
+
+func cartFields(cart client.Cart) fields {
+	object := fields{"id": cart.ID, "state": cart.State, "lines": list(cart.Lines)}
+	setText(object, "order", cart.Order)
+	if !cart.Expires.IsZero() {
+		object["expires"] = timeText(cart.Expires)
+	}
+	if !cart.Placed.IsZero() {
+		maps.Copy(object, statusFields(cart))
+	}
+	return object
+}
+
+// statusFields are those of a cart that has been placed.
+func statusFields(cart client.Cart) fields {
+	return fields{
+		"placed": timeText(cart.Placed), "version": cart.Version, "final": cart.Final,
+		"returned": list(cart.Returned), "scrapped": list(cart.Scrapped),
+	}
+}
+
+func linesText(lines []client.Line) string {
+	var texts []string
+	for _, line := range lines {
+		texts = append(texts, fmt.Sprintf("%s=%d", line.Item, line.Quantity))
+	}
+	return strings.Join(texts, " ")
 }
 
 // printUnmet prints the answer to an inventory's call whose condition failed. It returns any error as a failure.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,7 @@ type changesRun struct {
 	table, inventory              string
 	after, cursorFile, shareOfAll string
 	follow, scanFirst             bool
+	since                         time.Time
 }
 
 func (a *app) changesCommand() *cobra.Command {
@@ -34,7 +36,7 @@ func (a *app) changesCommand() *cobra.Command {
 		Use: "changes", Short: "List the changes to a table or an inventory after a cursor", Args: cobra.NoArgs,
 		Long: `Each key's changes come in order. With no cursor the list starts now, and without
 --follow it does not wait. With --follow, --json prints a line for each batch.`,
-		Example: "  cellstone table alter default --feed 24h\n  cellstone changes --follow\n" +
+		Example: "  cellstone table alter default --feed 24h\n  cellstone changes --since 10m --follow\n" +
 			"  cellstone changes --scan-first --cursor-file orders.cursor --json >> orders.jsonl",
 	}
 	r, flags := &changesRun{app: a}, cmd.Flags()
@@ -43,9 +45,11 @@ func (a *app) changesCommand() *cobra.Command {
 	flags.StringVar(&r.after, "after", "", "go on from this `cursor`")
 	flags.StringVar(&r.cursorFile, "cursor-file", "", "go on from the cursor in this `file`, if it exists, and store the next one there")
 	flags.BoolVarP(&r.follow, "follow", "f", false, "wait for more changes, until interrupted")
-	flags.BoolVar(&r.scanFirst, "scan-first", false, "if there is no cursor, list the table's rows first")
+	flags.BoolVar(&r.scanFirst, "scan-first", false, "if there is no cursor, list the table's rows or the inventory's carts first")
+	flags.Func("since", "if there is no cursor, start at this `time`: RFC 3339, or a duration before now", setMoment(&r.since))
 	flags.StringVar(&r.shareOfAll, "share", "", "list only one share of the tags, such as `0/4` for the first of four")
 	cmd.MarkFlagsMutuallyExclusive("table", "inventory")
+	cmd.MarkFlagsMutuallyExclusive("since", "scan-first")
 	cmd.MarkFlagsMutuallyExclusive("after", "cursor-file")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cannot("list the changes", r.run(cmd.Context())) }
 	return cmd
@@ -76,7 +80,7 @@ func (r *changesRun) run(ctx context.Context) error {
 }
 
 func (r *changesRun) options() (client.FeedOptions, error) {
-	options := client.FeedOptions{After: client.FeedCursor(r.after), ScanFirst: r.scanFirst}
+	options := client.FeedOptions{After: client.FeedCursor(r.after), ScanFirst: r.scanFirst, Since: r.since}
 	if r.shareOfAll != "" {
 		share, shares, _ := strings.Cut(r.shareOfAll, "/")
 		var errShare, errShares error
@@ -179,8 +183,12 @@ func changeFields(c client.Change) fields {
 		object["expired"] = true
 	case c.Scanned:
 		object["scanned"] = true
-	case c.Cart != nil:
+	}
+	if c.Cart != nil {
 		object["state"], object["lines"] = c.Cart.State, list(c.Cart.Lines)
+		if !c.Cart.Placed.IsZero() {
+			object["status"] = statusFields(*c.Cart)
+		}
 	}
 	return object
 }

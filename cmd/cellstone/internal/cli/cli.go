@@ -1,6 +1,6 @@
 // Package cli is the cellstone command line.
 //
-// Scripts rely on its names, JSON fields and exit codes, which docs/cli.md
+// Scripts rely on its names, JSON fields and exit codes, which docs/reference/cli.md
 // lists. With --json a command prints exactly one object on stdout, even when
 // it fails. Everything that is only for people to watch goes to stderr.
 package cli

@@ -107,7 +107,7 @@ var usualAdvice = map[string]string{
 	"unknown_inventory": "Make it with `cellstone inventory create`, or name another with --inventory.",
 	"unknown_item":      "`cellstone stock add` creates an item.",
 	"no_feed":           "Turn it on with `cellstone table alter NAME --feed 24h`, or `cellstone inventory alter`.",
-	"cursor_too_old":    "Start again with no cursor. With --scan-first, that lists a table's rows before its changes.",
+	"cursor_too_old":    "Start again with no cursor. With --scan-first, that lists the rows or the carts before their changes.",
 	"no_quorum":         "`cellstone status` shows which nodes are missing.",
 	"unknown_cell":      "`cellstone status` shows the cells.",
 	"not_home":          "`cellstone locate KEY` shows the key's home and standby.",

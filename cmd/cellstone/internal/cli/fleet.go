@@ -19,7 +19,7 @@ func (a *app) deployCommand() *cobra.Command {
 	prepare := a.describedCommand("prepare the fleet", a.prepareFleet, &cobra.Command{
 		Use: "prepare FILE", Short: "Write every node's files from a fleet's description",
 		Long: `Make the fleet's authority and first tokens, and write a folder for each node,
-to be copied to its /etc/cellstone. See docs/deploy.md.
+to be copied to its /etc/cellstone. See docs/operations/deploy.md.
 
 Repeat it whenever the description changes. It keeps the authority. Once the
 fleet is up, it asks the fleet for a new join token if one is needed.`,
@@ -80,7 +80,7 @@ func (a *app) readDescription(file string) ([]deploy.Cell, error) {
 		return nil, fail(exitInvalid, "bad_file", "%s: %v", file, err)
 	}
 	for _, c := range cells {
-		err = cmp.Or(err, setFromLines(nodeFlags(new(node.Config), new(logSettings)), file, c.Settings))
+		err = cmp.Or(err, setFromLines(nodeFlags(new(node.Config), new(logSettings), new(processSettings)), file, c.Settings))
 	}
 	return cells, err
 }
@@ -132,7 +132,7 @@ func (a *app) startFleet(ctx context.Context, cells []deploy.Cell, folder *deplo
 	if err != nil {
 		return afterChange("some cells may be founded, and this is safe to repeat", err)
 	}
-	addrs := strings.Join(a.addrs[:defaultReplicas], ",")
+	addrs := strings.Join(deploy.Seeds(cells), ",")
 	return a.say(fields{"verdict": status.Verdict, "cells": len(status.Cells), "nodes": status.Live(), "addr": addrs, "token": a.token},
 		"%s\n  export CELLSTONE_ADDR=%s\n  export CELLSTONE_TOKEN=%s", status.Verdict, addrs, a.token)
 }

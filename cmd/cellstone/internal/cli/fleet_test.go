@@ -12,7 +12,7 @@ import (
 
 // guideDescription returns the description in the guide.
 func guideDescription(t *testing.T) string {
-	guide, err := os.ReadFile("../../../../docs/deploy.md")
+	guide, err := os.ReadFile("../../../../docs/operations/deploy.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ func (a *app) initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init", Short: "Make the authority of a new fleet, and its first tokens", Args: cobra.NoArgs,
 		Long: `Make the authority that signs the certificates of a fleet's nodes, a token for its
-admin, and a token with which nodes join. This talks to no node. See docs/deploy.md.
+admin, and a token with which nodes join. This talks to no node. See docs/operations/deploy.md.
 
 On a folder that has an authority, it keeps that and makes new tokens. A signer
 takes them when it next starts, within a day. That is the way back in if every

@@ -27,15 +27,19 @@ Each flag can also be given as a variable (--data-dir is CELLSTONE_DATA_DIR), or
 as a line of the --config file (data-dir: /var/lib/cellstone).
 Flags beat variables, which beat the file.
 
+A node uses about three cores. On a larger machine, give --processes auto.
+
 Nodes speak TLS. A new one needs a --join-token, or the --authority that
-"cellstone init" makes. See docs/deploy.md.`,
+"cellstone init" makes. See docs/operations/deploy.md.`,
 		Example: "  cellstone node run --name a1 --cell east-1 --region east --domain rack-1 \\\n" +
 			"    --data-dir /var/lib/cellstone --listen 10.0.0.1:7400 --join 10.0.0.2:7400,10.0.0.3:7400 --join-token TOKEN",
 	}
 	var cfg node.Config
 	var logging logSettings
-	settings := nodeFlags(&cfg, &logging)
+	var processes processSettings
+	settings := nodeFlags(&cfg, &logging, &processes)
 	cmd.Flags().AddFlagSet(settings)
+	processes.addNumberFlag(cmd.Flags())
 	file := cmd.Flags().String("config", "", "a YAML or JSON `file` of settings [CELLSTONE_CONFIG]")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		outliveTheTerminalAndLog()
@@ -48,18 +52,22 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 		if err == nil {
 			err = checkPathFlags(settings) // Variables and the config file have set more of them.
 		}
+		if cfg.Access.AdminToken = a.token; err == nil {
+			err = processes.apply(&cfg, settings.Changed("memory"))
+		}
 		if err == nil {
 			logging.secrets = []string{a.token, cfg.Access.NodeSecret}
 			cfg.Logger, err = logging.apply(a.unblockOutput(), cfg.Name, cfg.Cell)
 		}
-		if err == nil {
-			cfg.Access.AdminToken = a.token
+		if err == nil && processes.supervises() {
+			err = superviseProcesses(cmd.Context(), cfg, processes.count)
+		} else if err == nil {
 			cfg.ExitHelper = true
 			node.EnsureThreads()
 			cfg.TuneCollector()
 			err = node.Run(cmd.Context(), cfg)
 		}
-		if errors.Is(err, node.ErrDisk) {
+		if errors.Is(err, node.ErrDisk) && processes.number == 0 { // Otherwise its supervisor starts it again.
 			err = startAfresh(cmd.Context(), err)
 		}
 		if needsAPerson(err) {
@@ -74,10 +82,16 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 }
 
 // nodeFlags returns the flags that a node's configuration file may also set.
-func nodeFlags(cfg *node.Config, logging *logSettings) *pflag.FlagSet {
+func nodeFlags(cfg *node.Config, logging *logSettings, processes *processSettings) *pflag.FlagSet {
 	settings := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	cfg.AddFlags(settings)
 	logging.addFlags(settings)
+	processes.addFlags(settings)
+	settings.VisitAll(func(flag *pflag.Flag) {
+		if flag.DefValue == "0 B" { // The usage gives the real default, and pflag leaves out only a zero that it knows.
+			flag.DefValue = "0"
+		}
+	})
 	return settings
 }
 

@@ -152,7 +152,8 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 	}
 	if len(all.Jobs) > 0 {
 		a.progress("The fleet lacks " + count(len(all.Jobs), "listed job") + ", or a change to them. " +
-			"Submit the spec of each that has no outcome again, and stop each that was stopped.")
+			"Submit the spec of each that has no outcome again, and stop each that was stopped. " +
+			"One that is swept may have been stopped, so check whether it should run.")
 	}
 	return a.printDropped(all, fields{"jobs": list(all.Jobs)})
 }

@@ -2,15 +2,21 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/transfer/rowfile"
 )
 
 func (a *app) stockCommand() *cobra.Command {
-	return noun("stock", "Add and count the units of an inventory's items", a.stockAddCommand(), a.stockGetCommand())
+	return noun("stock", "Add, import and count the units of an inventory's items", a.stockAddCommand(), a.stockImportCommand(), a.stockGetCommand())
 }
 
 func (a *app) stockAddCommand() *cobra.Command {
@@ -31,6 +37,55 @@ func (a *app) stockAddCommand() *cobra.Command {
 		}
 		return a.say(fields{"applied": true, "duplicate": duplicate}, "ok")
 	})
+}
+
+func (a *app) stockImportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "import FILE --request-id R", Short: "Add the units of a CSV file with the columns item and units", Args: cobra.ExactArgs(1),
+		Long: `The file is checked whole before anything is added, and - is the standard input.
+After a failure, run it again with the same request id.`,
+		Example: "  cellstone stock import stock.csv --request-id delivery-7",
+	}
+	requestID := cmd.Flags().String("request-id", "", "any `text`; for 7 days, a repeat of the import adds nothing twice")
+	cmd.MarkFlagRequired("request-id")
+	return a.onInventory(cmd, "import the stock of", func(ctx context.Context, inv *client.Inventory, args []string) error {
+		source := a.stdin
+		if args[0] != "-" {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return badUsage("%v", err)
+			}
+			defer file.Close()
+			source = file
+		}
+		var lines []client.Line
+		for line, err := range rowfile.ReadColumns(source, []string{"item", "units"}, parseDelivery) {
+			if err != nil {
+				return fail(exitInvalid, "bad_file", "%v", err)
+			}
+			lines = append(lines, line)
+		}
+		duplicate, err := inv.ImportStock(ctx, lines, *requestID)
+		if err != nil {
+			return err
+		}
+		if duplicate {
+			a.progress("This request id was used before, so no item was added again.")
+		}
+		return a.say(fields{"items": len(lines), "duplicate": duplicate}, "The units of %s are in stock.", count(len(lines), "item"))
+	})
+}
+
+func parseDelivery(texts []string) (client.Line, error) {
+	units, err := strconv.ParseInt(strings.TrimSpace(texts[1]), 10, 64)
+	if err != nil {
+		return client.Line{}, fmt.Errorf("units is a whole number, and not %.40q", texts[1])
+	}
+	line := inventory.Line{Item: texts[0], Quantity: units}
+	if bad, isBad := errors.AsType[*inventory.Error](inventory.CheckDelivery(line)); isBad {
+		return client.Line{}, errors.New(bad.Detail)
+	}
+	return client.Line(line), nil
 }
 
 func (a *app) stockGetCommand() *cobra.Command {

@@ -30,6 +30,7 @@ func (a *app) createTokenCommand() *cobra.Command {
   look          see status, metrics and events, as every role but join can
   jobs          run and stop jobs, and read their logs; a task has at most this token's tables
   jobs:TEAM     the same, for one team's jobs only
+  backup        make backups, which hold every key, and not restore them
   admin         everything that a client can do
   join          give new nodes their certificates; it has no other role, and expires`,
 		Example: `  cellstone token create shop --role write:orders --role read:prices

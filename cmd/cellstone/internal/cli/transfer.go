@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,9 +25,9 @@ type transferRun struct {
 	app     *app
 	options func() []client.Option
 
-	format, prefix string
-	rate           int
-	ifAbsent       bool
+	format, prefix, keyColumn string
+	rate                      int
+	ifAbsent                  bool
 
 	counts transfer.Counts
 }
@@ -49,21 +51,22 @@ func (a *app) importCommand() *cobra.Command {
 		Long: `A line is {"key":"a","value":"b"}, and a CSV file has the columns key and value.
 A file is checked whole before anything is written. The standard input, which
 is -, and pipes are written as they are read. After a failure, run it again.`,
-		Example: "  cellstone import prices.csv --table prices\n  cellstone import orders.jsonl --if-absent",
+		Example: "  cellstone import prices.csv --table prices\n  cellstone import catalogue.csv --key-column sku\n  cellstone import orders.jsonl --if-absent",
 	}
 	r := &transferRun{app: a, options: optionFlags(cmd, "wait-remote")}
 	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "leave the keys that exist as they are")
+	cmd.Flags().StringVar(&r.keyColumn, "key-column", "", "take keys from the CSV column with this `name`, and store the other columns as a JSON object")
 	return r.command(cmd, r.importFile)
 }
 
 func (r *transferRun) command(cmd *cobra.Command, run func(context.Context, transfer.Transfer, string, rowfile.Format) error) *cobra.Command {
-	cmd.Flags().StringVar(&r.format, "format", "", "the file's `kind`, jsonl, csv or tsv (default: what its name ends in, or jsonl)")
+	formatOf := formatFlag(cmd, &r.format)
 	cmd.Flags().IntVar(&r.rate, "rate", 250_000, "the most `rows` in a second")
 	return r.app.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
-		format := cmp.Or(rowfile.Format(r.format), rowfile.FormatOf(args[0]))
+		format, err := formatOf(args[0])
 		switch {
-		case !format.IsValid():
-			return badUsage("--format is jsonl, csv or tsv, and not %q", format)
+		case err != nil:
+			return err
 		case r.rate < 1:
 			return badUsage("--rate must be above zero")
 		}
@@ -95,45 +98,71 @@ func (r *transferRun) withProgress(work func() error) error {
 }
 
 func (r *transferRun) export(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
-	write := func(out *checkedWriter) error {
-		if err := r.withProgress(func() error { return t.Export(ctx, r.prefix, format.NewWriter(out)) }); err != nil {
+	return r.app.exportTo(name, "row", func(out io.Writer) (int64, error) {
+		err := r.withProgress(func() error { return t.Export(ctx, r.prefix, format.NewWriter(out)) })
+		return r.counts.Copied.Load(), err
+	})
+}
+
+// exportTo gives write the standard output, or a file that takes the name only once it is whole. Write counts what it has written.
+func (a *app) exportTo(name, thing string, write func(io.Writer) (int64, error)) error {
+	var written int64
+	writeWhole := func(out *checkedWriter) (err error) {
+		if written, err = write(out); err != nil {
 			return err
 		}
 		return out.Sync()
 	}
-	if name == "-" || r.app.stdout.isFile(name) {
-		r.app.printed = true // The rows are all of the output, so a failure must add no object to them.
-		return write(r.app.stdout)
+	if name == "-" || a.stdout.isFile(name) {
+		a.printed = true // The rows are all of the output, so a failure must add no object to them.
+		return writeWhole(a.stdout)
 	}
 	file, err := outfile.Create(name, 0o600)
 	if err != nil {
 		return badUsage("%v", err)
 	}
 	defer file.Close()
-	if err := write(&checkedWriter{to: file.File}); err != nil {
+	if err := writeWhole(&checkedWriter{to: file.File}); err != nil {
 		return err
 	}
 	if err := file.Commit(); err != nil {
 		return fail(exitOutput, codeOutputFailed, "%v", err)
 	}
-	rows := r.counts.Copied.Load()
-	return r.app.say(fields{"file": name, "rows": rows}, "Exported %s to %s.", count(rows, "row"), name)
+	return a.say(fields{"file": name, thing + "s": written}, "Exported %s to %s.", count(written, thing), name)
+}
+
+// formatFlag declares the flag, and returns a function that gives the format of a file.
+func formatFlag(cmd *cobra.Command, given *string) func(name string) (rowfile.Format, error) {
+	cmd.Flags().StringVar(given, "format", "", "the file's `kind`, jsonl, csv or tsv (default: what its name ends in, or jsonl)")
+	return func(name string) (rowfile.Format, error) {
+		format := cmp.Or(rowfile.Format(*given), rowfile.FormatOf(name))
+		if !format.IsValid() {
+			return "", badUsage("--format is jsonl, csv or tsv, and not %q", format)
+		}
+		return format, nil
+	}
 }
 
 func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name string, format rowfile.Format) error {
-	source := r.app.stdin
+	source, reader := r.app.stdin, rowfile.Reader(format)
+	if r.keyColumn != "" {
+		if r.format == string(rowfile.JSONLines) || r.format == "" && strings.HasSuffix(name, ".jsonl") {
+			return badUsage("--key-column is for CSV and TSV")
+		}
+		reader = rowfile.Catalogue{KeyColumn: r.keyColumn}
+	}
 	if name != "-" {
 		file, err := os.Open(name)
 		if err != nil {
 			return badUsage("%v", err)
 		}
 		defer file.Close()
-		if err := checkRows(ctx, file, format); err != nil {
+		if err := checkRows(ctx, file, reader); err != nil {
 			return r.importFailure(err)
 		}
 		source = file
 	}
-	if err := r.withProgress(func() error { return t.Import(ctx, format.Read(source)) }); err != nil {
+	if err := r.withProgress(func() error { return t.Import(ctx, reader.Read(source)) }); err != nil {
 		return r.importFailure(err)
 	}
 	written, kept, expired := r.counts.Copied.Load(), r.counts.Kept.Load(), r.counts.Expired.Load()
@@ -148,12 +177,12 @@ func (r *transferRun) importFile(ctx context.Context, t transfer.Transfer, name 
 }
 
 // checkRows reads all of a file that can be read again.
-func checkRows(ctx context.Context, file *os.File, format rowfile.Format) error {
+func checkRows(ctx context.Context, file *os.File, reader rowfile.Reader) error {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return err
 	}
-	return format.Check(ctx, file, info.Size())
+	return reader.Check(ctx, file, info.Size())
 }
 
 // importFailure says how far an import got. Once it has written a row, its exit code cannot be one that means no change.

@@ -11,7 +11,7 @@ import (
 
 // The node kills the members of a run's cgroup, and deletes the cgroup, with all of its privileges. So a job must have
 // no say in which folder or cgroup is a run's. Both follow from the node's data folder and the run's name.
-// See journal/801-a-node-believes-no-file-of-a-job.md.
+// See journal/bugs/801-a-node-believes-no-file-of-a-job.md.
 
 // RunsDir is the folder, in a node's data folder, that holds a folder for each run.
 const RunsDir = "tasks"

@@ -11,7 +11,7 @@ import (
 
 // A scheduler keeps the record of every task in memory, in a storage node's process, and its successor must read them
 // all before it can renew a lease. So their number is bounded, and the tasks of jobs that have ended make way.
-// See journal/1142-the-tasks-of-a-cell-are-bounded.md.
+// See journal/bugs/1142-the-tasks-of-a-cell-are-bounded.md.
 const (
 	// A record takes about recordSize bytes of memory, and 4.5 µs to read. A failover, which is never refused, may double
 	// the number in a cell. They then take about 300 MiB, and under half of a lease's term to read.

@@ -11,7 +11,7 @@ import (
 
 // A node that comes back with an empty disk checks in, but its leases must run out all the same. Once a later run of a
 // node has left a lease out, no leader renews that lease again. So, as with Silences, its age can be stored, and a
-// successor need not start the wait over. See journal/1140-a-forgotten-lease-is-waited-out-once.md.
+// successor need not start the wait over. See journal/bugs/1140-a-forgotten-lease-is-waited-out-once.md.
 
 // maxAbandoned keeps the scheduler's record within the size of one value. While that record cannot be stored, no lease
 // in the cell is renewed. A successor waits anew for a lease that is left out, which is safe.

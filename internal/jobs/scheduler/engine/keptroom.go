@@ -11,7 +11,7 @@ import (
 // Only a preemptible task is ever stopped to make room, so room that is given away out of turn may be lost for good. It is
 // kept for the tasks that are ahead and cannot take it just yet: those that wait for a timer, and those that another cell
 // is about to pass on. Kept room belongs to no node, and is worked out anew for each decision.
-// See journal/5380-room-is-kept-for-a-task-that-waits.md.
+// See journal/bugs/5380-room-is-kept-for-a-task-that-waits.md.
 
 const (
 	// claimTerm covers the next question about room, and the handoff that follows its answer.

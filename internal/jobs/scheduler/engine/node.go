@@ -74,7 +74,9 @@ func (b *Board) node(name string) *node {
 func (b *Board) SetNodes(m *cell.Map) {
 	members := make(map[*node]cell.Node, len(m.Nodes))
 	for _, member := range m.Nodes {
-		members[b.node(member.Name)] = member
+		if member.Machine == "" { // Only a machine's first node runs tasks.
+			members[b.node(member.Name)] = member
+		}
 	}
 	for _, n := range b.nodes {
 		if n.remote() {

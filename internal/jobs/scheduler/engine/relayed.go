@@ -16,7 +16,7 @@ import (
 //   - It must not start a run that the node has had and forgotten. So it may start only a run that the node has never
 //     reported, and may renew only a run that the node reports now.
 //
-// See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
+// See journal/bugs/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
 
 // relayState is what a host remembers of a node for its grantors' answers.
 type relayState struct {

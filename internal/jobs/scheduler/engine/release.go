@@ -11,7 +11,7 @@ import (
 
 // When a shard moves, its tasks get notice, and a grace may be longer than a lease. The old home can no longer confirm
 // that the shard is its own, so it renews those leases by the new home's consent. The new home marks each such task as
-// Stopping, and waits out a whole lease from every consent. See journal/5383-every-planned-stop-honors-the-grace.md.
+// Stopping, and waits out a whole lease from every consent. See journal/bugs/5383-every-planned-stop-honors-the-grace.md.
 
 // maxStopping keeps a Release within one request.
 const maxStopping = 8192

@@ -11,7 +11,7 @@ import (
 // A task can be passed to another cell only once its shard's standby knows of that. A lost task cannot wait so long, so
 // it may get a remote lease instead: it stays in its shard, and runs on a node of another cell, the host. The host sets
 // room aside, and relays the node's check-ins (see host.go). The lease is granted, renewed and waited out like any
-// other, so a failover needs to know nothing of it. See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
+// other, so a failover needs to know nothing of it. See journal/bugs/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
 
 const (
 	// passPatience is how long a lost task may take to be passed on, once another cell has room for it. A remote lease

@@ -9,7 +9,7 @@ import (
 
 // A task that is owed to another shard may be taken back only if it has never been sent. Otherwise it could run in
 // both cells. A lost task cannot wait for a standby that is behind, so its record says that it is unsent, and the next
-// scheduler may take it back too. See journal/2440-a-new-scheduler-cannot-take-a-lost-task-back.md.
+// scheduler may take it back too. See journal/bugs/2440-a-new-scheduler-cannot-take-a-lost-task-back.md.
 //
 // The mark is stored in the same row as the decision to pass the task on. The task is sent only once the removal of the
 // mark has been stored in the shard's own range, and a successor reads the shard only after it has fenced off such

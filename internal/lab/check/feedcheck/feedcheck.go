@@ -1,4 +1,4 @@
-// Package feedcheck checks what the consumers of a change feed were given, against promise P28 in docs/promises.md.
+// Package feedcheck checks what the consumers of a change feed were given, against promise P28 in docs/promises/README.md.
 //
 // It knows nothing of how a feed is stored. Its workload has keys whose values show a missing or a surplus change: counters
 // rise by one, and a lease is put only if it is absent. So if a notice of dropped changes covers one too many or one too

@@ -11,7 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/backup"
 )
 
-// This file holds each backup to what docs/backup.md promises. To each tag, a backup is one more read, of all the tag's
+// This file holds each backup to what docs/operations/backup.md promises. To each tag, a backup is one more read, of all the tag's
 // keys, at some moment between the backup's start and its end. Its cut ties the tags together.
 
 // The checks of backups.

@@ -425,7 +425,7 @@ func TestALargeValueIsShortenedOnlyIfEveryByteIsRight(t *testing.T) {
 	}
 }
 
-// The script's sizes are judged here by the arithmetic that docs/api.md gives, so that "just over" stays one byte over.
+// The script's sizes are judged here by the arithmetic that docs/applications/api.md gives, so that "just over" stays one byte over.
 func TestTheLimitScriptIsExactlyAtTheLimitsAndOneOver(t *testing.T) {
 	r := NewRecorder(Config{})
 	script := &limitScript{Recorder: r, workload: r.extraWorkload(2)}

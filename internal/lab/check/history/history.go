@@ -1,5 +1,5 @@
 // Package history records what clients send to a fleet and get back, and checks
-// that record against the promises in docs/promises.md.
+// that record against the promises in docs/promises/README.md.
 //
 // It sees the fleet only as a client does, and has its own model of what each
 // operation means, so that it shares no mistake with the nodes. All times in a

@@ -47,7 +47,7 @@ func (l *Listeners) Close() error {
 	return nil
 }
 
-// A jsonStore sends each call to one node's JSON listener, and reads the outcome as docs/api.md tells a client to.
+// A jsonStore sends each call to one node's JSON listener, and reads the outcome as docs/applications/api.md tells a client to.
 // It has message types of its own, so that it shares no mistake with the listener.
 type jsonStore struct {
 	url, token string

@@ -33,7 +33,7 @@ const (
 const (
 	limitMark = extraMark + "limit-"
 
-	// maxJSONMessage is the limit that docs/api.md gives.
+	// maxJSONMessage is the limit that docs/applications/api.md gives.
 	maxJSONMessage = 2 * client.MaxRequestSize
 
 	// largeTimeout lets nodes with the race detector, on two cores, get through a request of 4 MiB.

@@ -67,7 +67,7 @@ func (r *Recorder) Watch(ctx context.Context, nodes []adminapi.Client) {
 // poll records nothing if the node does not answer, or if its cell stands alone, for it then claims nothing.
 //
 // The spans and the streams must come from one answer. If a span's standby were replaced between two calls, the
-// checker would hold the old standby to the cut-off of a stream that no longer carries the span. See journal/565.
+// checker would hold the old standby to the cut-off of a stream that no longer carries the span. See journal/bugs/565.
 func (r *Recorder) poll(ctx context.Context, node adminapi.Client) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()

@@ -17,7 +17,7 @@ import (
 
 const codeConnectionLost = "connection_lost"
 
-// A redisStore sends each call to one node's Redis listener, once, and reads the outcome as docs/redis.md tells a
+// A redisStore sends each call to one node's Redis listener, once, and reads the outcome as docs/applications/redis.md tells a
 // client to. It uses no Redis library, because it must know whether any of a command was sent before a failure.
 type redisStore struct {
 	addr, token string

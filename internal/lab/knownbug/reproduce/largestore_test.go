@@ -9,10 +9,12 @@ import (
 
 // This script has shown refusals in some runs, though not in the latest. It has no mark, since a mark for a bug that shows by
 // chance would let it fail nothing. It asserts speed, so it runs only in the soak test.
-func TestABusyCellRefusesLittleWhileNodesWithManyKeysRestart(t *testing.T) {
+func TestABusyCellRefusesNothingWhileNodesWithManyKeysRestart(t *testing.T) {
 	if os.Getenv("CELLSTONE_SOAK") == "" {
 		t.Skip("it needs a quiet machine: set CELLSTONE_SOAK=1")
 	}
 	buildProgram(t)
-	script{command: "restart-on-a-large-store.py 8MiB", fixed: true}.run(t)
+	for range playsToPass {
+		script{command: "restart-on-a-large-store.py 8MiB", fixed: true}.run(t)
+	}
 }

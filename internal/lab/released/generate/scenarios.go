@@ -224,7 +224,7 @@ func lostCell(r *recorder) {
 	r.fill("default", 2)
 
 	r.fixture.Checks = nil
-	if r.commit == firstRelease { // It did not record that a cell was forgotten, so docs/upgrade.md has the operator say it again.
+	if r.commit == firstRelease { // It did not record that a cell was forgotten, so docs/operations/upgrade.md has the operator say it again.
 		r.expect(now("the step of the upgrade", 0, object{}, command("cell forget north-1 --accept-loss")))
 	}
 	r.recordKeys(keyFields, "default")

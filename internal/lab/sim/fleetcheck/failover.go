@@ -56,6 +56,9 @@ func (c *Chronicle) Requested(req adminapi.FailoverRequest) {
 	}
 }
 
+// MayLoseAnything reports whether an operator has accepted an unknown loss for a cell.
+func (c *Chronicle) MayLoseAnything(cell string) bool { return c.failovers.unbounded[cell] }
+
 // Stated notes what a reply said of failovers. Each statement is about the spans whose retired copies name that
 // failover. A cell may store those only later, so they are looked up when the losses are checked.
 func (c *Chronicle) Stated(f adminapi.Failover) {

@@ -11,17 +11,15 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // checkBooks waits for every shard to answer and be open.
 func (s *sale) checkBooks(ctx context.Context, result *Result) error {
-	if s.Durable {
-		if err := s.eachStep(ctx, 1, s.findHomes); err != nil {
-			return err
-		}
-	}
 	if err := s.eachStep(ctx, len(s.carts), func(ctx context.Context, i int) error { return s.readBack(ctx, &s.carts[i]) }); err != nil {
+		return err
+	}
+	if err := s.eachStep(ctx, 1, s.checkDroppedHolds); err != nil {
 		return err
 	}
 	sold := map[string]int64{}
@@ -56,18 +54,28 @@ func (s *sale) checkBooks(ctx context.Context, result *Result) error {
 	})
 }
 
-func (s *sale) findHomes(ctx context.Context, _ int) error {
-	ranges, err := s.clients[0].Table(inventory.Carts.Name(s.Inventory)).Ranges(ctx)
-	for _, r := range ranges {
-		s.homes = append(s.homes, r.Cell)
-	}
-	return err
-}
+// dateError bounds how far a cell's time, or the directory's, may be from this machine's.
+const dateError = 2 * time.Second
 
-// mayBeDropped reports whether a cart's shard is durable, and has left its cell.
-func (s *sale) mayBeDropped(c *cart) bool {
-	id, err := inventory.ParseCartID(c.id)
-	return s.Durable && err == nil && !slices.Contains(s.homes, id.Cell)
+// checkDroppedHolds demands that each hold which is gone was made between some failover's cut-off and its promotion.
+func (s *sale) checkDroppedHolds(ctx context.Context, _ int) error {
+	isGone := func(c cart) bool { return c.held && c.final == "" }
+	if s.Failovers == nil || !slices.ContainsFunc(s.carts, isGone) {
+		return nil
+	}
+	failovers, err := s.Failovers(ctx)
+	if err != nil {
+		return err
+	}
+	for _, c := range s.carts {
+		from, to := s.began.Add(c.began-dateError), s.began.Add(c.placing+dateError)
+		if isGone(c) && !slices.ContainsFunc(failovers, func(f adminapi.FailoverRecord) bool {
+			return f.Time.After(from) && slices.ContainsFunc(f.Streams, func(st adminapi.StreamStatus) bool { return st.CutOff.Before(to) })
+		}) {
+			s.failf("cart %s was held, and is gone, though no failover's cut-off lies before that", c.id)
+		}
+	}
+	return nil
 }
 
 func (s *sale) checkItem(ctx context.Context, inv *client.Inventory, item string, sold int64) error {
@@ -127,7 +135,7 @@ func (s *sale) possibleStates(c *cart, now time.Duration) (states []client.CartS
 	if slices.Contains(states, client.CartHeld) && s.mayHaveExpired(c, now) {
 		states = append(states, client.CartExpired)
 	}
-	if slices.Contains(states, client.CartHeld) && s.mayBeDropped(c) {
+	if slices.Contains(states, client.CartHeld) && s.Failovers != nil { // See checkDroppedHolds.
 		states = append(states, "")
 	}
 	if c.cancelSent {

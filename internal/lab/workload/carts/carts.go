@@ -1,5 +1,5 @@
 // Package carts is the load of `bench checkout --carts`: callers in every cell place whole carts in an inventory. Afterward
-// it reads every cart and counts every item, and checks each answer against those. docs/benchmark.md describes it.
+// it reads every cart and counts every item, and checks each answer against those. internal/lab/workload/README.md describes it.
 package carts
 
 import (
@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Cell is where some of the callers are.
@@ -21,8 +22,10 @@ type Cell struct {
 // Config shapes a run.
 type Config struct {
 	Inventory string // It must exist. Each run adds items of its own.
-	Durable   bool   // It is, so a failover may drop its last holds.
 	Cells     []Cell
+
+	// Failovers returns the fleet's records of those. It is nil unless the inventory is durable, so that one may drop its last holds.
+	Failovers func(context.Context) ([]adminapi.FailoverRecord, error)
 
 	Rate     float64 // Carts a second, in all.
 	Callers  int     // If it is not zero, so many place the same number of carts as fast as they are answered.
@@ -82,8 +85,8 @@ func (c *Config) Validate() error {
 		return bad(fmt.Sprintf("there can be at most %d clients", maxInFlight))
 	case c.Deadline <= 0 || c.Patience <= 0:
 		return bad("the deadline and the patience must be above zero")
-	case c.Items < deepEvery*client.MaxCartLines || c.Items > 1<<30:
-		return bad(fmt.Sprintf("the catalogue has %d to %d items", deepEvery*client.MaxCartLines, 1<<30))
+	case c.Items < fewestItems || c.Items > 1<<30:
+		return bad(fmt.Sprintf("the catalogue has %d to %d items", fewestItems, 1<<30))
 	case c.Lines < 0 || c.Lines > client.MaxCartLines:
 		return bad(fmt.Sprintf("a cart has at most %d lines", client.MaxCartLines))
 	case c.OrderSize < 0 || c.OrderSize > client.MaxOrderSize:

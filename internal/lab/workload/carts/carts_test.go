@@ -1,6 +1,7 @@
 package carts
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/testcell"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func TestBadConfigsAreRefused(t *testing.T) {
@@ -60,17 +62,23 @@ func TestCopiesBalanceTheItemsThatTheyShare(t *testing.T) {
 	}
 }
 
-func TestOnlyADurableShardThatHasLeftItsCellMayDropAHold(t *testing.T) {
+func TestAHoldMayBeGoneOnlyFromADurableShardAfterAFailoversCutOff(t *testing.T) {
 	held := cart{held: true, failure: &client.Error{Outcome: client.ErrUnknown}}
-	for _, c := range []struct {
-		cart          cart
-		cell          string
-		durable, want bool
-	}{{held, "west-1", true, true}, {held, "east-1", true, false}, {held, "west-1", false, false}, {cart{held: true}, "west-1", true, false}} {
-		s := sale{Config: Config{Durable: c.durable}, homes: []string{"east-1"}}
-		c.cart.id = c.cell + "/664b3df2b3347-3df1f7d9224332a9"
-		if states := s.possibleStates(&c.cart, 0); slices.Contains(states, "") != c.want {
-			t.Errorf("%+v may be %q", c, states)
+	s := sale{began: time.Now()}
+	if slices.Contains(s.possibleStates(&held, 0), "") {
+		t.Error("a plain shard may drop a hold")
+	}
+	s.Failovers = func(context.Context) ([]adminapi.FailoverRecord, error) {
+		return []adminapi.FailoverRecord{{Time: s.began.Add(20 * time.Second), Streams: []adminapi.StreamStatus{{CutOff: s.began.Add(10 * time.Second)}}}}, nil
+	}
+	if !slices.Contains(s.possibleStates(&held, 0), "") || slices.Contains(s.possibleStates(&cart{held: true}, 0), "") {
+		t.Error("a durable shard may drop an order, or may drop no hold")
+	}
+	for at, findings := range map[time.Duration]int{5 * time.Second: 1, 15 * time.Second: 0, 25 * time.Second: 1} {
+		held.began, held.placing = at, at
+		s.carts, s.findings = []cart{held}, nil
+		if err := s.checkDroppedHolds(t.Context(), 0); err != nil || len(s.findings) != findings {
+			t.Errorf("a hold from %v is gone, and the books say %q, %v", at, s.findings, err)
 		}
 	}
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	deepEvery = 50 // One item in so many has deep stock.
-	tailUnits = 50 // The most that another has.
+	deepEvery   = 50 // One item in so many has deep stock.
+	fewestItems = 20 * deepEvery
+	tailUnits   = 50 // The most that another has.
 
 	// longestLife is a little more than a fetch takes, so that callers die at every step of one.
 	longestLife = 400 * time.Millisecond
@@ -31,7 +32,6 @@ type sale struct {
 	clients     []*client.Client    // One for each cell.
 	inventories []*client.Inventory // Of those clients.
 	began       time.Time
-	homes       []string // The cells that are home to shards after the sale. It is nil unless the inventory is Durable.
 
 	mu       sync.Mutex
 	findings []string

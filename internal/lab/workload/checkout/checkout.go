@@ -1,5 +1,5 @@
 // Package checkout runs a shop's checkout against a store, measures it, and
-// checks every answer. docs/benchmark.md defines the workload and the figures.
+// checks every answer. internal/lab/workload/README.md defines the workload and the figures.
 //
 //	cfg := checkout.DefaultConfig()
 //	cfg.Rate, cfg.Duration = 20_000, 10*time.Second

@@ -1,5 +1,5 @@
 // Package overload offers a fleet more load than it can take, and counts what
-// becomes of every request. docs/overload.md defines the figures.
+// becomes of every request. internal/lab/drill/OVERLOAD.md defines the figures.
 //
 // The load has checkout's mix: three guarded decrements to each order, and a read
 // for every write. Unlike package checkout's, no request waits for another, so what

@@ -109,7 +109,7 @@ func (c *Cell) split(left *Range, split cell.Split) {
 	}
 	left.Generation++
 	share := math.Round(1000*float64(left.Bounds.Last-split.At)/float64(left.Bounds.Last-left.Bounds.First)) / 1000
-	right := &Range{Range: left.Range, Leader: left.Leader, Term: 1}
+	right := &Range{Range: left.Range, Leader: left.Leader, Term: 1, Standby: left.Standby}
 	right.Bytes, right.Load = uint64(share*float64(left.Bytes)), int(share*float64(left.Load))
 	left.Bytes, left.Load = left.Bytes-right.Bytes, left.Load-right.Load
 	right.ID = split.Right
@@ -141,6 +141,9 @@ func (c *Cell) StatusReport(node cell.NodeID) cell.StatusReport {
 		if r.Leader == node {
 			if s.Commands = r.commands; !r.OneTag {
 				s.LoadMiddle = r.Bounds.Middle()
+			}
+			if r.Standby {
+				s.Commands, s.Streamed = 0, r.commands
 			}
 		}
 		statusReport.Replicas = append(statusReport.Replicas, s)

@@ -13,8 +13,11 @@ type Range struct {
 	Leader cell.NodeID
 	Term   uint64
 
-	Bytes  uint64
-	Load   int           // Commands a second.
+	Bytes uint64
+	Load  int // Commands a second.
+
+	Standby bool // Its load is a stream's writes.
+
 	OneTag bool          // All the load is on one tag.
 	Slow   []cell.NodeID // Followers that stay behind.
 

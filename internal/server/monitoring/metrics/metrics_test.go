@@ -114,10 +114,10 @@ func TestAlertsNameOnlyWhatIsExported(t *testing.T) {
 }
 
 func TestEveryMetricIsDocumented(t *testing.T) {
-	docs := read(t, "../../../../docs/monitoring.md")
+	docs := read(t, "../../../../docs/operations/monitoring.md")
 	for _, family := range regexp.MustCompile(`# TYPE cellstone_(\w+)`).FindAllStringSubmatch(scrapeOf(Path), -1) {
 		if !strings.Contains(docs, "`"+family[1]+"`") {
-			t.Errorf("%s is not in docs/monitoring.md", family[1])
+			t.Errorf("%s is not in docs/operations/monitoring.md", family[1])
 		}
 	}
 }

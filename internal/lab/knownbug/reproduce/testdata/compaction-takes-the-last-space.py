@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/operations.md, "A full disk": under --min-free-space a range refuses writes "except deletes", so that its user can make room.
+"""docs/operations/nodes.md, "A full disk": under --min-free-space a range refuses writes "except deletes", so that its user can make room.
 
 Nothing but ordinary writes fills three disks here. --memory, --log-size and --min-free-space are a quarter of their defaults.
 It exits 1 if, once writes are refused and the load has ended, a disk has no space left at all, or deletes are refused.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/jobs.md: jobs are accepted in "a fleet whose other cells have been failed over, once they have been silent for 15 s".
+# docs/jobs/jobs.md: jobs are accepted in "a fleet whose other cells have been failed over, once they have been silent for 15 s".
 # west-1 dies, is failed over, returns for some seconds, and dies again. It exits 1 if none of 8 jobs is accepted 25 s later.
 # Usage: SCRIPT [control]. In the control west-1 never returns.
 . "$(dirname "$0")/lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/promises.md, P17: no range that keeps its majority goes without a write for more than 300 ms. One of three nodes
+# docs/promises/README.md, P17: no range that keeps its majority goes without a write for more than 300 ms. One of three nodes
 # loses 10% of the packets between it and its peers, and another is killed. It exits 1 if some range stalls for longer.
 # The kernel drops the packets, so that a change to TCP's options shows. `cellstone dev slow` may only imitate TCP.
 . "$(dirname "$0")/lib.sh"

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Three nodes hold 4.2 million keys. Checkout runs at 45% of what they can do for a few seconds, and each node in turn is
-killed and started again. docs/performance.md allows no errors for that. The argument is the size of the cache, which is
+killed and started again. docs/reference/performance.md allows no errors for that. The argument is the size of the cache, which is
 small so that the store can be. With 42MiB the Bloom filters are in memory, and with 8MiB most are on the disk.
 
 With five cores or more, each node has one of its own. It needs a quiet machine and 3 GB of memory, and its verdict is noisy.
@@ -19,7 +19,6 @@ from lib.scene import PROGRAM, Json, NoScene, Verdict, cleanups, judge
 
 KEYS = 4_200_000
 CALM_SECONDS = 20
-ALLOWED_ERRORS = 1000
 
 
 class Load:
@@ -88,7 +87,7 @@ def scene() -> Verdict:
         time.sleep(25)
     errors = [errors for _, errors in seconds_of(load)[CALM_SECONDS:]]
     seen = f"At {rate} writes/s, callers saw {sum(errors)} errors through three restarts. By the second, they were {errors}."
-    return sum(errors) > ALLOWED_ERRORS, seen
+    return any(errors), seen
 
 
 judge(scene)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/tasks.md: "The node keeps tasks from the memory and the disk space that its store needs". Each of three machines has
+# docs/jobs/tasks.md: "The node keeps tasks from the memory and the disk space that its store needs". Each of three machines has
 # one file system for the data folder and /var/tmp. A batch job writes scratch files there, and ends.
 # It exits 1 if the store still refuses writes 15 s after the job has ended.
 . "$(dirname "$0")/lib.sh"

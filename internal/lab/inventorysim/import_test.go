@@ -1,0 +1,53 @@
+package inventorysim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+func TestAnImportThatIsRepeatedThroughFaultsAddsEachItemOnce(t *testing.T) {
+	var lines []inventory.Line
+	for i := range 20 {
+		lines = append(lines, inventory.Line{Item: fmt.Sprint("item-", i), Quantity: int64(i)})
+	}
+	seen := tally{}
+	for seed := range uint64(100) {
+		w := newWorld(seed, twoCells)
+		s := &sale{world: w, seen: seen}
+		w.run(func(t *actor.Task) {
+			w.faultRate = 0.1
+			faults := t.Go(func(t *actor.Task) {
+				for ; ; t.Sleep(w.upTo(time.Second)) {
+					t.Go(func(t *actor.Task) { s.failOver(t, w.span(inventory.Items, pick(w, lines...).Item)) })
+				}
+			})
+			w.after(w.upTo(20*time.Second), func() {
+				faults.Stop()
+				w.faultRate = 0
+			})
+			for first, done := true, false; !done; first = false {
+				duplicate, err := w.newHandle().ImportStock(w.call(t, t), lines, "delivery")
+				if s.expect("import", err); first && duplicate {
+					w.failf("the first import was called a duplicate")
+				}
+				done = err == nil
+			}
+			t.Sleep(20*time.Second + longestDelay)
+			for _, line := range lines {
+				if stock, err := w.newHandle().Stock(w.call(t, t), line.Item); err != nil || stock.Available != line.Quantity {
+					w.failf("%+v was imported, and the count is %+v, %v", line, stock, err)
+				}
+			}
+		})
+		if w.scheduler.Close(); w.failure != "" {
+			t.Fatalf("seed %d, %s", seed, w.failure)
+		}
+	}
+	if seen["import unknown"] == 0 {
+		t.Errorf("no import was interrupted: %v", seen)
+	}
+}
