@@ -94,6 +94,20 @@ func TestCellsAgreeOnForkedRecordsInWhateverOrderTheyHear(t *testing.T) {
 	})
 }
 
+func TestARestoredDirectoryCannotMakeAnAdmittedCellANewcomerAgain(t *testing.T) {
+	admitted := &Map{Cells: []Cell{{Name: "a", CellID: "first", Revision: 3}}}
+	for _, id := range []string{"first", "second"} {
+		for revision := range Revision(6) {
+			forgetful := &Map{Cells: []Cell{{Name: "a", CellID: id, Revision: revision, Joining: true, Newcomer: true}}}
+			for _, merged := range []*Map{admitted.Merge(forgetful), forgetful.Merge(admitted)} {
+				if !reflect.DeepEqual(merged.Cells, admitted.Cells) {
+					t.Errorf("the merge has %+v", merged.Cells)
+				}
+			}
+		}
+	}
+}
+
 func TestGrantsLeaveOutFencedSpansAndOtherHomes(t *testing.T) {
 	m := &Map{Spans: []Span{
 		{ID: 1, Home: Copy{Cell: "a"}, Phase: Serving, Epoch: 3, Revision: 7},
