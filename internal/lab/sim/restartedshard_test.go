@@ -274,6 +274,38 @@ func TestStoryAShardThatRestartedWithoutItsKeeperNeedsNoRepair(t *testing.T) {
 	}
 }
 
+// A new home could not show that it has had the first of two writes to a row.
+func TestStoryAShardThatRestartedWithoutItsKeeperMovesOnlyOnceItIsOpen(t *testing.T) {
+	for _, end := range []string{"the keeper returns", "an operator opens it"} {
+		t.Run(end, func(t *testing.T) {
+			tellOfKeptShop(t, func(sh *shop, keeper *site) {
+				cut := sh.routes.cut(sh.routes.bothWays(sh.cell, sh.standbyCell()))
+				first, second := sh.sell(1, nil, false), sh.sell(2, nil, false)
+				keeper.each((*machine).cutPower)
+				powerCycle(sh.cell)
+				sh.routes.mend(cut)
+				sh.wait(5 * time.Second)
+				sh.failOverUnverified(keeper)
+				sh.mustStay(adminapi.ShardUnconfirmed, "its keeper in "+keeper.name)
+				sh.insist(directory.MethodDrain, adminapi.CellRequest{Cell: sh.cell.name})
+				sh.wait(20 * time.Second)
+				if end == "an operator opens it" {
+					sh.must(sh.askKeeper(shardkeeper.MethodAcceptLoss).LossAccepted, "the shard did not open")
+				} else {
+					keeper.each((*machine).start)
+				}
+				sh.must(sh.until(patience, func() bool { return sh.shard().Span.Home.Cell != sh.cell.name }), "the shard did not move")
+				if end == "an operator opens it" {
+					keeper.each((*machine).start)
+				}
+				sh.mustAllOpen()
+				sh.mustBe(inventory.Placed, first, second, sh.sell(2, nil, false))
+				sh.mustHaveSold(5)
+			})
+		})
+	}
+}
+
 // The standby and the directory know nothing of the order, so they would let the shard sell its units again.
 func TestStoryAShardNeedsARepairOnceItsKeeperShowsThatItLostAnOrder(t *testing.T) {
 	tellOfKeptShop(t, func(sh *shop, keeper *site) {

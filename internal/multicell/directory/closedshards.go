@@ -24,12 +24,15 @@ func lossOf(s fleet.PlacedShard) shardLoss { return shardLoss{s.Name(), s.Span.L
 func (d *Directory) askShards(t *actor.Task, req adminapi.ForgetRequest) map[shardLoss]adminapi.ShardState {
 	states := map[shardLoss]adminapi.ShardState{}
 	actor.Each(t, shardsThatLoseACopy(d.Map(), req), func(t *actor.Task, s fleet.PlacedShard) {
-		ask := shardkeeper.RequestFor(s)
-		if status, err := actor.Call[adminapi.ShardStatus](t, shardkeeper.Address(s), shardkeeper.MethodStatus, ask, actor.Timeout/2); err == nil {
+		if status, err := askShard(t, s); err == nil {
 			states[lossOf(s)] = status.State
 		}
 	})
 	return states
+}
+
+func askShard(t *actor.Task, s fleet.PlacedShard) (adminapi.ShardStatus, error) {
+	return actor.Call[adminapi.ShardStatus](t, shardkeeper.Address(s), shardkeeper.MethodStatus, shardkeeper.RequestFor(s), actor.Timeout/2)
 }
 
 func (d *draft) checkShardsCanSpare(req adminapi.ForgetRequest, states map[shardLoss]adminapi.ShardState) error {

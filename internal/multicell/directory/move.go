@@ -119,7 +119,7 @@ func (d *draft) approach(s fleet.Span) {
 		d.giveUp(s)
 	case !wanted:
 		d.amend(s, func(n *note) { n.To = "" })
-	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, newHome) && !awaitsSuccessor(s):
+	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, newHome) && !awaitsSuccessor(s) && !d.awaitsLog(s):
 		if d.straggler(s, d.pace.Freeze) != nil { // The freeze will need the time that the wait has earned.
 			d.amend(s, func(n *note) { n.Setbacks = d.tries(s) })
 		}

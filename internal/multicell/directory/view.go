@@ -34,13 +34,15 @@ type view struct {
 	known   map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
 	written shardWrites
 
+	answered answeredShards
+
 	logsWorked map[keyspace.TableID]time.Duration // When each keeper's log was new, or was last verified and had room.
 }
 
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		known: map[string]*fleet.Map{}, written: shardWrites{}, logsWorked: map[keyspace.TableID]time.Duration{},
+		known: map[string]*fleet.Map{}, written: shardWrites{}, answered: answeredShards{}, logsWorked: map[keyspace.TableID]time.Duration{},
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
