@@ -21,7 +21,7 @@ func TestBadConfigsAreRefused(t *testing.T) {
 		"no rate":            func(c *Config) { c.Rate = math.NaN() },
 		"too many carts":     func(c *Config) { c.Duration = 100 * time.Hour },
 		"a share above 1":    func(c *Config) { c.Holds = 2 },
-		"too many lines":     func(c *Config) { c.Lines = 21 },
+		"too many lines":     func(c *Config) { c.Lines = client.MaxCartLines + 1 },
 		"too few items":      func(c *Config) { c.Items = 10 },
 		"a sold-out catalog": func(c *Config) { c.Items = 1000 },
 	} {
