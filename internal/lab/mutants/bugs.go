@@ -18,7 +18,7 @@ var Bugs = []Bug{
 		Name:  "silent-loss",
 		Story: "a feed goes on after a failover without saying which delivered changes were dropped",
 		Feeds: true,
-		edits: []edit{{file: "internal/model/changefeed/read.go", old: "r.answer.dropped = &kept"}},
+		edits: []edit{{file: "internal/model/changefeed/read.go", old: "r.answer.dropped = new(r.after)"}},
 	},
 	{
 		Name:  "skipped-log",
