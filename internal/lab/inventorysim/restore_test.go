@@ -37,6 +37,46 @@ func TestAChangeOfStockDuringARestoreLosesNoUnits(t *testing.T) {
 	}
 }
 
+// A laggingDriver's standbys confirm nothing until some time, and then take long over each write.
+type laggingDriver struct {
+	driver
+	silentUntil, lag time.Duration
+}
+
+func (d laggingDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	result := d.driver.Exec(table, cmd)
+	if !cmd.WaitRemote {
+		return result
+	}
+	takes := max(d.silentUntil-d.Now(), 0) + d.lag
+	if d.Wait(nil, min(takes, cmd.Timeout)); takes > cmd.Timeout {
+		return kv.Result{Code: kv.Interrupted}
+	}
+	return result
+}
+
+func (d laggingDriver) Each(n int, f func(inventory.Driver, int)) {
+	d.driver.Each(n, func(branch inventory.Driver, i int) { f(laggingDriver{branch.(driver), d.silentUntil, d.lag}, i) })
+}
+
+func TestARestoreWaitsForStandbysThatAreFarBehind(t *testing.T) {
+	for _, slow := range []struct{ silence, lag time.Duration }{{time.Minute, 0}, {0, 10 * time.Second}} {
+		tell(t, twoCells, func(st story) {
+			lagging := func() laggingDriver {
+				d := st.driver()
+				d.deadline += time.Hour
+				return laggingDriver{d, st.now + slow.silence, slow.lag}
+			}
+			st.requireCode("", st.inv.CloseForRepair(lagging()))
+			st.loadMugs("7")
+			d := lagging()
+			st.requireCode("", errorIn(st.inv.Repair(d, d.list, true)))
+			st.stock("mug", 2)
+			st.requireCode("", st.buy(east, mugs(9)))
+		})
+	}
+}
+
 func TestARepeatedRestoreGivesUpNoOrder(t *testing.T) {
 	tell(t, twoCells, func(st story) {
 		shard := st.shard(east)

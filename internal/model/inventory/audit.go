@@ -372,17 +372,22 @@ func (c call) patiently(attempt func() error) error {
 	for began := c.Now(); ; c.Wait(nil, longestPause) {
 		err := attempt()
 		e, failed := errors.AsType[*Error](err)
-		if !failed || e.Code != Unavailable || c.Now()-began > stepPatience || c.Remaining() <= longestPause {
+		if !failed || e.Code != Unavailable || c.Now()-began > c.patience || c.Remaining() <= longestPause {
 			return err
 		}
 	}
 }
 
-// inRounds runs steps 0 to n-1 patiently, many at a time.
+// inRounds runs steps 0 to n-1 patiently, many at a time. A step's commands may wait as long as its earlier attempts took, or
+// no write would ever be confirmed by a standby that stays further behind than commandTimeout.
 func (c call) inRounds(n int, step func(c call, i int) error) (err error) {
 	for first := 0; first < n && err == nil; first += roundSize {
 		err = c.each(min(roundSize, n-first), func(c call, i int) error {
-			return c.patiently(func() error { return step(c, first+i) })
+			began := c.Now()
+			return c.patiently(func() error {
+				c.timeout = min(max(c.timeout, c.Now()-began), stepPatience)
+				return step(c, first+i)
+			})
 		})
 	}
 	return err

@@ -75,12 +75,15 @@ type call struct {
 	layout    Layout
 	began     time.Duration
 
+	timeout  time.Duration // Of one command.
+	patience time.Duration // For one step of a long call.
+
 	needsStandby bool // Its writes wait because the caller asked them to, so they fail where there is no standby.
 	goesAhead    bool // It places or cancels a cart that seems to exist. See kv.Command.Finishes.
 }
 
 func (inv *Inventory) begin(d Driver) call {
-	return call{Driver: d, inventory: inv, layout: inv.layout(), began: d.Now()}
+	return call{Driver: d, inventory: inv, layout: inv.layout(), began: d.Now(), timeout: commandTimeout, patience: stepPatience}
 }
 
 // each runs f for 0 to n-1 in parallel, and returns the error that says most: the first that is final, or else the first.
@@ -105,7 +108,7 @@ const commandTimeout = 3 * time.Second
 // exec runs a command. It returns no error if the store has answered, even with a failed condition.
 func (c call) exec(table Table, cmd kv.Command) (kv.Result, error) {
 	if cmd.Timeout == 0 {
-		cmd.Timeout = commandTimeout
+		cmd.Timeout = c.timeout
 	}
 	if cmd.Timeout = min(cmd.Timeout, c.Remaining()); cmd.Timeout <= 0 {
 		return kv.Result{}, errDeadline

@@ -3,6 +3,7 @@ package inventory
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -15,6 +16,10 @@ import (
 // may have dropped the write that opened the shard, and orders after it.
 const firstRepairMark = 1 << 62
 
+// repairPatience replaces stepPatience once shards are being closed, because to give up then leaves them closed. A restore waits
+// as long for each page.
+const repairPatience = 2 * time.Minute
+
 // A repair is one call of Repair.
 type repair struct {
 	call
@@ -25,6 +30,7 @@ type repair struct {
 
 func (inv *Inventory) newRepair(d Driver) *repair {
 	c := inv.begin(d)
+	c.patience = repairPatience
 	shards := c.layout.Shards()
 	return &repair{c, decimal(firstRepairMark + int64(d.Wall())), shards, make([]int64, len(shards))}
 }
@@ -40,7 +46,7 @@ type lossRule func(open kv.Item) bool
 func (inv *Inventory) Repair(d Driver, list Lister, acceptLoss bool) (Report, error) {
 	r, rule := inv.newRepair(d), func(kv.Item) bool { return acceptLoss }
 	// Sales are not stopped for a repair that could not finish.
-	err := r.inRounds(len(r.shards), func(c call, i int) error {
+	err := inv.begin(d).inRounds(len(r.shards), func(c call, i int) error {
 		_, _, err := c.mayClose(r.shards[i], rule)
 		return err
 	})
