@@ -43,6 +43,7 @@ var families = []family{
 	{"sharedtable.formTagged", "A shared table's keys", false},
 	{"inventory.Held", "A cart's state", false},
 	{"inventory.recordSealed", "A cart's record", true},
+	{"inventory.firstRepairMark", "A shard's rows `open` and `settled`, above its loss epochs", false},
 	{"changefeed.Written", "A feed's changes", false},
 	{"changefeed.beginning", "A feed's steps", false},
 	{"changefeed.goesOn", "A feed's verdicts", false},

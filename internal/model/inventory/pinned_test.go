@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/lab/golden"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 func TestPinnedFormats(t *testing.T) {
@@ -28,7 +29,22 @@ func TestPinnedFormats(t *testing.T) {
 		homeKey("hat", rowGranted+shard.String()), homeKey("hat", rowReclaimed+shard.String()),
 		shard.itemKey("hat", rowReceived), shard.itemKey("hat", rowReturned), shard.dueKey(id, 255),
 		shard.key(rowRepairing, "hat"), shard.key(rowHorizon), shard.key(rowOpen), shard.key(rowSettled), shard.key(rowReplaying),
+		shard.key(rowDurable), shard.stampKey("customer-1"),
 	} {
 		f.Linef("key: %s", key)
 	}
+
+	golden.Sample(f, "a replay's mark", golden.Full[replayMark](), (*replayMark).encode,
+		func(b []byte) (replayMark, error) { return replayMarkIn(kv.Item{Found: true, Value: b}) })
+	golden.Sample(f, "dropped writes", []DroppedWrite{golden.Full[DroppedWrite]()}, func(writes *[]DroppedWrite) (b []byte) {
+		for _, w := range *writes {
+			b = AppendDroppedWrite(b, w)
+		}
+		return b
+	}, ParseDroppedWrites)
+
+	cursor := listCursor{shard: shard, after: []byte(id.name()), position: 7}
+	cursor.addSeen(digestOfID(id))
+	cursor.addGap(shard, gap{id.name(), id.Born})
+	f.Linef("a listing's cursor: %s", cursor.encode(Filter{State: Placed, Since: 1, Until: 2, Customer: new("customer-1")}))
 }
