@@ -33,7 +33,6 @@ func TestBadBenchmarks(t *testing.T) {
 }
 
 func TestBenchmarkOnACell(t *testing.T) {
-	t.Setenv("CELLSTONE_TOKEN", "")
 	addr := "--addr=" + testcell.New(t).Addrs[0]
 	cellstone := func(wantExit int, line string) (object map[string]any) {
 		var stdout, stderr strings.Builder

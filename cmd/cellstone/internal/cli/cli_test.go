@@ -196,7 +196,6 @@ func (d *fullDisk) Write(b []byte) (int, error) {
 }
 
 func TestOutputThatCannotBeWrittenHasItsOwnExitCode(t *testing.T) {
-	t.Setenv("CELLSTONE_ADDR", "")
 	t.Setenv("CELLSTONE_DIR", filepath.Join(t.TempDir(), "none"))
 	for line, alsoSays := range map[string]string{
 		"version":         "",
