@@ -75,3 +75,44 @@ func TestTheTasksOfAFailedCellGetTheirQuotaBackBeforeLessUrgentWork(t *testing.T
 		t.Errorf("%s should run again, and nothing else:\n%s", shop, got)
 	}
 }
+
+// withOneTaskToLose returns a fleet in which the service "web" runs on e1, and has the whole of its team's quota.
+// The only other machines that are up are north's. East's standby, west, is that far behind.
+func withOneTaskToLose(t *testing.T, lag time.Duration) *story {
+	s := newStory(t, "found 2 east west north", "kill e2 w1 w2")
+	s.policy.Quotas = map[string]job.Quota{"search": {CPU: new(job.Core)}}
+	s.expect(t, "web/0 starts on e1", "pass 10s", "run name: web, kind: service, team: search, count: 1, cpu: 1, command: [serve]", "pass 5s")
+	s.spans[0].lag = lag
+	return s
+}
+
+func TestALostTaskKeepsItsQuotaUntilItGetsARemoteLease(t *testing.T) {
+	s := withOneTaskToLose(t, 10*time.Minute)
+	s.expectStarts(t, 0, s.search("north", "index", 1), "pass 5s")
+	s.expect(t, "web/0 starts on n", "kill e1", "pass 30s")
+	if running := s.play("status " + s.nameIn("north", "index")); !strings.Contains(running, "waits for the quota") {
+		t.Errorf("the team has more than its quota:\n%s", running)
+	}
+}
+
+func TestALostTaskGetsNoRemoteLeaseBeyondALoweredQuota(t *testing.T) {
+	s := withOneTaskToLose(t, 10*time.Minute)
+	s.play("kill e1", "pass 17s")
+	s.policy.Quotas = map[string]job.Quota{"search": {CPU: new(job.Core / 2)}}
+	s.expectStarts(t, 0, "pass 1m")
+	s.policy.Quotas = map[string]job.Quota{"search": {CPU: new(job.Core)}}
+	s.expect(t, "web/0 starts on n", "pass 30s")
+}
+
+func TestALostTaskThatNeedsAllOfItsQuotaRunsInAnotherCellWithin30Seconds(t *testing.T) {
+	for _, lag := range []time.Duration{0, 10 * time.Minute} {
+		for _, fault := range []string{"kill-leader east", "kill-leader north", "cut west"} {
+			for _, after := range []time.Duration{0, 14 * time.Second, 18 * time.Second} {
+				t.Run(fmt.Sprint(lag, " behind, and ", fault, " after ", after), func(t *testing.T) {
+					s := withOneTaskToLose(t, lag)
+					s.expect(t, "web/0 starts on n", "kill e1", fmt.Sprint("pass ", after), fault, fmt.Sprint("pass ", 30*time.Second-after))
+				})
+			}
+		}
+	}
+}

@@ -147,6 +147,7 @@ func (d *Shard) passed(handoff Handoff) iter.Seq[*task] {
 func (d *Shard) Sending(handoff Handoff) (through Change) {
 	d.sendBy = 0
 	for t := range d.passed(handoff) {
+		d.board.stirred = d.board.stirred || t.recallable() && t.lost() // Its quota goes with it.
 		t.unsent = false
 		t.inherited = false
 		t.passBy = 0

@@ -90,7 +90,7 @@ func (l *lease) count(by int) {
 	n.edition++
 	team := l.shard.board.team(l.team)
 	team.used, team.services = plus(team.used, needs), plus(team.services, times(needs, oneIf(l.service)))
-	if team.limited() { // It has had the allowance, unless the lease is inherited or remote.
+	if team.limited() { // It has had the allowance, unless the lease is inherited.
 		team.allowance = greater(team.allowance, team.used)
 	}
 	if counts := l.shard.board.preemptible; l.preemptible {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 // A task can be passed to another cell only once its shard's standby knows of that. A lost task cannot wait so long, so
@@ -135,25 +136,31 @@ func (b *Board) requestsFor(tasks []*task) (requests []Reservation) {
 	for _, n := range b.nodes {
 		limit -= oneIf(n.remote()) * len(n.leases)
 	}
+	asked := map[string]job.Resources{} // By team.
 	for _, t := range tasks {
-		if t.overdue() && len(requests) < limit {
-			requests = append(requests, Reservation{Task: t.id(), Demand: t.demand()})
+		if !t.overdue() || len(requests) >= limit {
+			continue
+		}
+		d := t.demand()
+		if sum := plus(asked[d.Team], d.Needs); b.team(d.Team).allows(sum) {
+			asked[d.Team], requests = sum, append(requests, Reservation{Task: t.id(), Demand: d})
 		}
 	}
 	return requests
 }
 
-// OfferRemote offers tasks to the nodes on which a host has reserved room for them, if they are still in line.
+// OfferRemote offers tasks to the nodes on which a host has reserved room for them, if they are still in line and within their quota.
 func (b *Board) OfferRemote(host string, reserved []Reservation) {
 	for _, r := range reserved {
 		for _, p := range b.parts[r.Task.Job] {
 			if r.Task.Index < 0 || r.Task.Index >= len(p.tasks) {
 				continue
 			}
-			if t := p.tasks[r.Task.Index]; t.ready() && t.line.Demand == r.Demand {
+			if t := p.tasks[r.Task.Index]; t.ready() && t.line.Demand == r.Demand && t.line.team.allows(r.Needs) {
 				n := b.remoteNode(host, r.Node)
 				n.heard, n.live = b.now, true // The host has just heard from it.
 				b.offer(t, n)
+				b.stirred = b.stirred || b.team(r.Team).limited() // Its quota is no longer kept, but used.
 			}
 		}
 	}

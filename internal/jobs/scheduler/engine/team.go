@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -81,7 +82,7 @@ func (b *Board) forgetIdleTeams() {
 	for _, l := range b.queue.lines {
 		queued[l.team] = true
 	}
-	maps.DeleteFunc(b.teams, func(_ string, t *team) bool { return !queued[t] && t.used == job.Resources{} })
+	maps.DeleteFunc(b.teams, func(_ string, t *team) bool { return !queued[t] && plus(t.used, t.kept) == job.Resources{} })
 }
 
 // CheckPriority refuses a job that is above what its team may ask for.
@@ -101,6 +102,25 @@ func (b *Board) resetTeams() {
 	}
 	for _, t := range b.teams {
 		t.share, t.kept, t.waits, t.atQuota = shareOf(t.used, b.capacity), job.Resources{}, 0, false
+	}
+	if b.HasQuotas() {
+		b.keepQuotaOfUnsent()
+	}
+}
+
+// keepQuotaOfUnsent is for the lost tasks that have been passed on, but may yet be taken back for a remote lease.
+func (b *Board) keepQuotaOfUnsent() {
+	for _, d := range b.shards {
+		for _, name := range slices.Sorted(maps.Keys(d.owing)) {
+			p := d.parts[name]
+			if team := b.team(p.Spec.Team); team.limited() {
+				for _, t := range p.tasks {
+					if t.recallable() && t.lost() {
+						team.keep(t.demand().Needs, 1)
+					}
+				}
+			}
+		}
 	}
 }
 
@@ -142,8 +162,17 @@ func (b *Board) needsBid(l *line) bool {
 // keepQuota is for a line whose tasks wait for a timer, or have run and find no room.
 func (t *team) keepQuota(l *line) {
 	if t.limited() {
-		t.kept = plus(t.kept, times(l.Needs, min(len(l.tasks), timesIn(t.left(), l.Needs))))
+		t.keep(l.Needs, len(l.tasks))
 	}
+}
+
+func (t *team) keep(needs job.Resources, tasks int) {
+	t.kept = plus(t.kept, times(needs, min(tasks, timesIn(t.left(), needs))))
+}
+
+// allows reports whether the team's lost tasks may take that much more, with no further bid.
+func (t *team) allows(more job.Resources) bool {
+	return !t.limited() || covers(lesser(t.allowance, minus(t.quota.Limit(), t.elsewhere.Kept)), plus(t.used, more))
 }
 
 // HasQuotas reports whether any team has one.
@@ -155,7 +184,7 @@ func (b *Board) WaitsForQuota() bool { return b.waitsForQuota }
 // CanBid reports whether a task waits only for that.
 func (b *Board) CanBid() bool { return b.canBid }
 
-// Bid claims quota for the tasks that could start, and returns all the cell's claims. The caller then tells the other
+// Bid claims quota for the tasks that could start and for those that it is kept for, and returns all the cell's claims. The caller then tells the other
 // cells of those, asks for their Holdings, and calls Settle if it can. In any case it calls EndBid.
 func (b *Board) Bid() Claims {
 	wanted := map[*team]job.Resources{}
@@ -165,11 +194,11 @@ func (b *Board) Bid() Claims {
 			wanted[t] = lesser(wanted[t], t.left())
 		}
 	}
-	for t, more := range wanted {
-		t.bid = plus(plus(t.used, t.kept), more)
-	}
 	claims := Claims{}
 	for name, t := range b.teams {
+		if more, kept := wanted[t], plus(t.used, t.kept); more != (job.Resources{}) || t.limited() && !covers(t.allowance, kept) {
+			t.bid = plus(kept, more)
+		}
 		if claim := t.holding().Claimed; t.limited() && claim != (job.Resources{}) {
 			claims[name] = claim
 		}
