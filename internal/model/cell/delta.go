@@ -88,7 +88,11 @@ func (m *Map) Apply(d *Delta) *Map {
 	next := d.Rows.Header()
 	next.Removed = merge(m.Removed, d.Rows.Removed, func(a, b Removal) int { return cmp.Compare(a.Node, b.Node) })
 	next.Tables = merge(m.Tables, d.Rows.Tables, func(a, b Table) int { return cmp.Compare(a.ID, b.ID) })
-	next.Ranges = merge(m.Ranges, d.Rows.Ranges, compareRanges)
+	next.Ranges = m.Ranges
+	if len(d.Rows.Tables) > 0 && d.Rows.Version > m.Version+1 {
+		next.Ranges = withoutOverlapped(m.Ranges, d.Rows.Ranges)
+	}
+	next.Ranges = merge(next.Ranges, d.Rows.Ranges, compareRanges)
 	isAbandoned := func(p Placement) bool { return next.Abandons(p.Bounds) }
 	hasCopies := slices.ContainsFunc(next.Tables, func(t Table) bool { return t.Copy })
 	if hasCopies && (len(d.Rows.Tables) > 0 || slices.ContainsFunc(d.Rows.Ranges, isAbandoned)) {
@@ -99,6 +103,16 @@ func (m *Map) Apply(d *Delta) *Map {
 		next.Nodes = keep(next.Nodes, func(n *Node) bool { return !d.Rows.WasRemoved(n.ID) })
 	}
 	return &next
+}
+
+// withoutOverlapped drops the rows whose keys a later row has. No delta names a range that was abandoned, and the table's
+// parts need not show that it was: it may have split first, or its span may have returned.
+func withoutOverlapped(rows, later []Placement) []Placement {
+	later = slices.SortedFunc(slices.Values(later), compareRanges)
+	return keep(rows, func(p *Placement) bool {
+		i, _ := slices.BinarySearchFunc(later, *p, compareRanges)
+		return !slices.ContainsFunc(later[max(i-1, 0):min(i+1, len(later))], func(l Placement) bool { return l.Bounds.Overlaps(p.Bounds) })
+	})
 }
 
 func compareNodes(a, b Node) int { return cmp.Compare(a.ID, b.ID) }

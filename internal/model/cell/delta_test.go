@@ -50,6 +50,36 @@ func TestAnyVersionCatchesUpFromAnyOther(t *testing.T) {
 	})
 }
 
+func TestAMapCatchesUpOverRangesThatCameAndWent(t *testing.T) {
+	keys := func(first, last keyspace.Position) keyspace.Bounds {
+		return keyspace.Bounds{Table: 1, First: first, Last: last}
+	}
+	versions := []*cell.Map{cell.Founding("cell-id", "east-1", "east", cell.Node{})}
+	change := func(parts []keyspace.Bounds, ranges ...keyspace.Bounds) {
+		m := versions[len(versions)-1]
+		d := m.Next()
+		if parts != nil {
+			d.PutTable(cell.Table{ID: 1, Copy: true, Parts: parts})
+		}
+		for _, bounds := range ranges {
+			d.PutRange(cell.Placement{Range: cell.Range{Bounds: bounds}})
+		}
+		versions = append(versions, m.Apply(d))
+	}
+	change([]keyspace.Bounds{keys(0, 99)}, keys(0, 49), keys(50, 99))
+	change(nil, keys(0, 19), keys(20, 49))              // A range splits,
+	change([]keyspace.Bounds{keys(20, 99)})             // and its first half leaves.
+	change([]keyspace.Bounds{})                         // So does the rest,
+	change([]keyspace.Bounds{keys(0, 99)}, keys(0, 99)) // and all returns as one range.
+	for i, have := range versions {
+		for _, to := range versions[i+1:] {
+			if got := have.Apply(to.Since(have.Version)); got.Stamp() != to.Stamp() {
+				t.Errorf("from version %d to %d: got\n%v\nwant\n%v", have.Version, to.Version, got.Ranges, to.Ranges)
+			}
+		}
+	}
+}
+
 func TestCellsOfOneNameDoNotMix(t *testing.T) {
 	ours := cell.Founding("ours", "east-1", "east", cell.Node{})
 	if ours.Apply(cell.Founding("theirs", "east-1", "east", cell.Node{}).Next()) != ours {
