@@ -151,7 +151,8 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 		c.plan.NeedsIDs = false
 	}
 	if after.LastNode > before.LastNode {
-		c.health.welcome(now, after.LastNode)
+		joined, _ := d.Rows.Node(after.LastNode)
+		c.health.welcome(now, joined)
 		c.lastJoin = now
 	}
 	for _, removal := range d.Rows.Removed {

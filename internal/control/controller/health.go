@@ -14,7 +14,7 @@ import (
 // so it listens for at least one step itself, and loses at most one.
 const silenceSteps = 6
 
-// health judges nodes. Two missed reports, or the word of two peers, make a node
+// health judges nodes. Two missed reports, or the word of two machines, make a node
 // suspect, which costs it nothing that is hard to give back. It is dead only
 // when neither the controller nor any peer has heard it for DeadAfter.
 type health struct {
@@ -27,6 +27,8 @@ type health struct {
 
 // A pulse is the evidence about one node.
 type pulse struct {
+	machine string
+
 	due      time.Time // It is suspect after this, unless it reports.
 	heard    time.Time // By anyone.
 	faltered time.Time
@@ -57,7 +59,7 @@ type pulse struct {
 func newHealth(now time.Time, m *cell.Map, policy placement.Policy) *health {
 	h := &health{policy: policy, pulses: map[cell.NodeID]*pulse{}}
 	for _, n := range m.Nodes {
-		h.welcome(now, n.ID)
+		h.welcome(now, n)
 		if m.Version > 1 {
 			h.pulses[n.ID].faltered = now // For all that a new controller knows, it just did.
 		}
@@ -67,8 +69,8 @@ func newHealth(now time.Time, m *cell.Map, policy placement.Policy) *health {
 }
 
 // welcome adds a node that has just joined, and so has nothing to live down.
-func (h *health) welcome(now time.Time, id cell.NodeID) {
-	h.pulses[id] = &pulse{due: now.Add(h.grace()), heard: now, accusers: map[cell.NodeID]time.Time{}, logged: placement.Steady}
+func (h *health) welcome(now time.Time, n cell.Node) {
+	h.pulses[n.ID] = &pulse{machine: n.MachineName(), due: now.Add(h.grace()), heard: now, accusers: map[cell.NodeID]time.Time{}, logged: placement.Steady}
 }
 
 func (h *health) forget(id cell.NodeID) {
@@ -200,7 +202,7 @@ func (h *health) of(now time.Time, id cell.NodeID) placement.Health {
 	switch p := h.pulses[id]; {
 	case p == nil || now.Sub(p.heard) >= h.policy.DeadAfter:
 		return placement.Dead
-	case now.After(p.due) || h.accusers(now, p) >= 2:
+	case now.After(p.due) || h.isAccused(now, p):
 		return placement.Suspect
 	case now.Sub(p.faltered) < h.policy.SteadyAfter && !h.young:
 		return placement.Recovering
@@ -214,19 +216,25 @@ func (h *health) of(now time.Time, id cell.NodeID) placement.Health {
 // its report was due, so a node that has just died does not count.
 func (h *health) heardOnlyByPeers(now time.Time, id cell.NodeID) bool {
 	p := h.pulses[id]
-	if p == nil || p.stuck != "" || h.accusers(now, p) >= 2 {
+	if p == nil || p.stuck != "" || h.isAccused(now, p) {
 		return false
 	}
 	return p.vouched.After(p.due) && now.Sub(p.vouched) <= freshFor(h.policy)
 }
 
-func (h *health) accusers(now time.Time, p *pulse) (n int) {
-	for _, at := range p.accusers {
-		if now.Sub(at) <= freshFor(h.policy) {
-			n++
+// isAccused reports whether two machines cannot hear a node. If only one cannot, the fault may be its own.
+func (h *health) isAccused(now time.Time, p *pulse) bool {
+	var first *pulse
+	for id, at := range p.accusers {
+		switch accuser := h.pulses[id]; {
+		case now.Sub(at) > freshFor(h.policy):
+		case first == nil:
+			first = accuser
+		case first.machine != accuser.machine:
+			return true
 		}
 	}
-	return n
+	return false
 }
 
 // review stops the clock for nodes under maintenance, and logs what has changed.

@@ -49,3 +49,15 @@ func TestANodeThatIsWarmingUpIsNotSteady(t *testing.T) {
 		t.Errorf("a node that has warmed up is %v, want %v", got, placement.Steady)
 	}
 }
+
+func TestTheNodesOfOneMachineAreOneAccuser(t *testing.T) {
+	policy, now := placement.Policy{RangesPerNode: 2}.WithDefaults(), time.Unix(1e9, 0)
+	m := &cell.Map{Version: 9, Nodes: []cell.Node{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}, {ID: 3, Name: "b.2", Machine: "b"}, {ID: 4, Name: "c"}}}
+	h := newHealth(now, m, policy)
+	for _, accuser := range []cell.NodeID{2, 3, 4} {
+		h.observe(now, &Report{Node: accuser, StatusReport: cell.StatusReport{Silent: []cell.NodeID{1}}}, policy.ReportInterval)
+		if got := h.of(now, 1); (got == placement.Suspect) != (accuser == 4) {
+			t.Errorf("once node %d cannot hear it either, a node is %v", accuser, got)
+		}
+	}
+}
