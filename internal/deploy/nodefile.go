@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
 const (
@@ -61,6 +63,9 @@ func nodeFile(cells []Cell, c Cell, i int, joinToken string) ([]byte, error) {
 	}
 	for name, value := range c.Settings {
 		lines[name] = textOf(&value)
+	}
+	if c.isDirectory() || node.Pool != cell.PoolCheckout {
+		delete(lines, "processes") // It holds no tables, and would refuse to run several.
 	}
 	text, err := yaml.Marshal(lines)
 	return append([]byte("# `cellstone fleet prepare` wrote this file. Change the fleet's description, and run it again.\n"), text...), err

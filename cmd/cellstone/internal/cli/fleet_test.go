@@ -99,6 +99,19 @@ func TestABadDescriptionIsExplainedAndWritesNothing(t *testing.T) {
 	}
 }
 
+func TestOnlyMachinesThatHoldTablesGetTheFleetsCountOfProcesses(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "fleet")
+	if exit, output := prepareFrom(t, strings.Replace(guideDescription(t), "memory: 8GiB", "processes: 4", 1), folder); exit != 0 {
+		t.Fatal(output)
+	}
+	files := privateFiles(t, folder)
+	for node, want := range map[string]bool{"east-1-n1": true, "east-1-b1": false, "directory-e1": false} {
+		if text := files["nodes/"+node+"/node.yaml"]; text == "" || strings.Contains(text, "processes:") != want {
+			t.Errorf("%s has these settings:\n%s", node, text)
+		}
+	}
+}
+
 func TestPrepareLeavesAFolderOfOtherFilesAlone(t *testing.T) {
 	folder := t.TempDir()
 	if err := os.WriteFile(filepath.Join(folder, "nodes"), []byte("mine"), 0o600); err != nil {
