@@ -77,7 +77,7 @@ func growCheckoutOverPreemptibleWork(s *stage) {
 	plan.CPU = slots * job.Core
 	shop := s.submit(plan)
 	s.awaitRunning(shop, own)
-	filler := s.fillWithPreemptibleWork(slots*len(s.workers()), 12*time.Second) // Longer than checkout waits.
+	filler := s.fillWithPreemptibleWork(slots*len(s.workers()), rerunTarget) // So the targets are missed unless checkout cuts the grace short.
 
 	name := fmt.Sprint("sale-", len(s.rounds))
 	l := &lending{stage: s, request: adminapi.LoanRequest{ID: name, Name: name, From: cell.PoolBatch, To: cell.PoolCheckout, CPU: job.CPU(more+1) * nodeCPU}}
