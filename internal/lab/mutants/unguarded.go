@@ -31,7 +31,7 @@ var Unguarded = []Bug{
 		Name:  "slow-is-dead",
 		Story: "a node that falls silent is dead at once, and its replicas are rebuilt with no brake",
 		edits: []edit{
-			{file: "internal/control/controller/health.go", old: "h.accusers(now, p) >= 2:\n\t\treturn placement.Suspect", new: "h.accusers(now, p) >= 2:\n\t\treturn placement.Dead"},
+			{file: "internal/control/controller/health.go", old: "h.isAccused(now, p):\n\t\treturn placement.Suspect", new: "h.isAccused(now, p):\n\t\treturn placement.Dead"},
 			{file: "internal/control/placement/repair.go", old: "brake.Level = Slowed", new: "brake.Level = Released"},
 		},
 	},
