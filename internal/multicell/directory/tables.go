@@ -59,6 +59,8 @@ func (d *draft) ensureTable(table fleet.Table) error {
 		return errUninformed
 	case !d.warm():
 		return d.checkHeard("")
+	case !d.hasBegun() && d.isAdmitting(): // The first cells would get it all, and pass it on one span at a time.
+		return errUninformed
 	case (len(homes) == 0 || unwritable) && len(d.witnesses()) < len(d.Map.Members()):
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell may hold table %s yet, and one is still joining", table.Name)
 	case len(homes) == 0:

@@ -29,3 +29,20 @@ func TestATableGoesOnlyToCellsThatCanPlaceItsReplicas(t *testing.T) {
 		t.Error("east-1 was given a copy that it cannot place")
 	}
 }
+
+// Cells are admitted one at a time, which takes a large fleet longer than the wait for more to register.
+func TestTheFirstTableIsLaidOutOverEveryCellThatHasRegistered(t *testing.T) {
+	const cells = 27
+	w := newWorld(1, t.Fatalf)
+	w.growTo(cells)
+	if !w.until(time.Minute, func() bool { return w.begun }) {
+		t.Fatal("the fleet did not begin")
+	}
+	homes := map[string]bool{}
+	for _, s := range w.spansOf(defaultTable.Name) {
+		homes[s.Home.Cell] = true
+	}
+	if len(homes) != cells {
+		t.Errorf("the default table began in %d cells of %d", len(homes), cells)
+	}
+}

@@ -226,6 +226,14 @@ func (l ledger) joining(s fleet.Span) bool {
 	return joins(s.Home.Cell) || slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return joins(f.Cell) })
 }
 
+// isAdmitting reports whether some cell is joining, and waits only for its turn.
+func (d *draft) isAdmitting() bool {
+	return slices.ContainsFunc(d.Map.Cells, func(c fleet.Cell) bool {
+		_, heldUp := d.joiningProblem(c)
+		return c.Joining && !heldUp
+	})
+}
+
 // joiningProblem names the silent witnesses for which a cell's admission waits, if it does.
 func (d *draft) joiningProblem(c fleet.Cell) (_ adminapi.Problem, waits bool) {
 	witnesses := d.witnesses()
