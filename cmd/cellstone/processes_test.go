@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +50,9 @@ func TestOneCommandRunsSeveralNodesOnAMachine(t *testing.T) {
 	machines[0].end(syscall.SIGTERM).exits(0)
 	sh.ok("get", "k").has(`{"value": "v"}`)
 	sh.run(command(0, "1")...).fails(2, "bad_config").says("drain and remove m0.2")
+
+	sh.must(os.WriteFile(filepath.Join(dirs[0], "identity.json"), []byte("damaged"), 0o600))
+	sh.start(command(0, "2")...).awaitOutput("keep its folders `process-*`")
 
 	machines[2].end(syscall.SIGKILL)
 	sh.eventually("a supervisor's nodes end with it", func() bool { return processOf(t, dirs[2], 1)+processOf(t, dirs[2], 2) == 0 })

@@ -88,7 +88,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if certain {
 		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up", givenUp)
 		r.Stuck = reply.Stop + "; once it has exited, saying that its writes are saved, " +
-			"empty its data folder, all but `checkpoints`, and start it again"
+			"empty its data folder, all but `checkpoints` and any `process-*`, and start it again"
 	}
 	period := c.policy.ReportInterval
 	if c.mayRest(now, &r) {

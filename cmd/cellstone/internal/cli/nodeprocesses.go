@@ -51,6 +51,15 @@ func (p *processSettings) apply(cfg *node.Config, memoryChosen bool) (err error)
 
 func (p *processSettings) supervises() bool { return p.number == 0 && p.count > 1 }
 
+// explain words an error that needs a person. Many say to empty the node's folder, and the first node's holds the others'.
+func (p *processSettings) explain(err error, cfg node.Config) error {
+	failure := fail(exitInvalid, "bad_config", "%v", err)
+	if p.number == 1 && p.count > 1 {
+		return failure.advise("If you empty %s, keep its folders `process-*`, which hold the data of the machine's other nodes.", cfg.DataDir)
+	}
+	return failure
+}
+
 // superviseProcesses runs this command once for each of a machine's nodes, until ctx ends and they have stopped.
 func superviseProcesses(ctx context.Context, cfg node.Config, count int) error {
 	program, err := os.Executable()

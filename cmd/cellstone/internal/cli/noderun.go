@@ -71,7 +71,7 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 			err = startAfresh(cmd.Context(), err)
 		}
 		if needsAPerson(err) {
-			err = fail(exitInvalid, "bad_config", "%v", err)
+			err = processes.explain(err, cfg)
 		}
 		if err != nil {
 			return cannot("run the node", err)
