@@ -24,7 +24,7 @@ Only checkout does this: a batch task could wait for an hour's grace, and would 
 ## What remains
 
 - Claims are not stored. If the one cell that two majorities share elects a leader, it knows nothing of them for up to 5 s.
-- A lost task on a remote lease makes no bid.
+- A lost task on a remote lease made no bid, until [7040](7040-an-independent-test-of-shared-machines-and-quotas.md).
 - A cell that dies in mid bid counts with that bid, which may be all that was left, until its failover.
 - In a fleet of two cells with one down, a new scheduler cannot rerun a limited team's task that its predecessor lost.
 - The random simulations change quotas, but only stories and the drill check them.
