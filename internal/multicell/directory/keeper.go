@@ -79,11 +79,16 @@ func (k keeperRules) withKeeper(s fleet.Span, cellName string) fleet.Span {
 	if cellName == "" {
 		return s
 	}
-	s.Keeper = &fleet.Keeper{Copy: k.newCopy(s, cellName), Added: k.nextRevision(s), Candidate: s.Standby != nil && k.live(s.Standby.Cell)}
+	s.Keeper = &fleet.Keeper{Copy: k.newCopy(s, cellName), Added: k.nextRevision(s), Candidate: k.standbyMayAnswer(s)}
 	if k.Notes[s.ID].Keepers.WrittenOff == cellName {
 		k.amend(s, func(n *note) { n.Keepers.WrittenOff = "" })
 	}
 	return s
+}
+
+// standbyMayAnswer goes by silence, because a new leader has yet to hear from cells that are well.
+func (k keeperRules) standbyMayAnswer(s fleet.Span) bool {
+	return s.Standby != nil && k.silence(s.Standby.Cell) < liveFor
 }
 
 // withFirstKeeper is for a span that a failover promotes, so that its writes can wait as soon as it opens. One that moves has a
@@ -161,7 +166,7 @@ func (k keeperRules) candidates(s fleet.Span, except string) []string {
 // answers, writes that wait have nothing else, so the cell gets another try.
 func (k keeperRules) shuns(s fleet.Span, cellName string) bool {
 	n := k.Notes[s.ID].Keepers
-	return cellName == n.Shunned && k.wall < n.Until && s.Standby != nil && k.live(s.Standby.Cell)
+	return cellName == n.Shunned && k.wall < n.Until && k.standbyMayAnswer(s)
 }
 
 // choose returns the candidate that keeps the least for its size, or "".

@@ -418,6 +418,25 @@ func TestACandidateThatIsNeverVerifiedHoldsUpNoFailoverAndLeavesNoOldKeeper(t *t
 	}
 }
 
+func TestALogBeginsAsACandidateThoughANewLeaderHasYetToHearFromTheStandby(t *testing.T) {
+	k := newKeptSpan(t, 3)
+	k.keeper.logsUnverified = true
+	if !k.until(5*time.Minute, func() bool { return len(k.record().Logs()) == 0 }) {
+		t.Fatalf("got %+v", k.record())
+	}
+	k.home.cutFromDirectory = true // So the next log is left to the next leader.
+	k.run(2 * time.Minute)
+	k.home.cutFromDirectory, k.standby.cutFromDirectory = false, true
+	k.elect()
+	if !k.until(liveFor, func() bool { return k.record().Keeper != nil }) {
+		t.Fatalf("got %+v", k.record())
+	}
+	k.home.down, k.standby.cutFromDirectory = true, false
+	if reply, err := k.failOver(k.home, false); !reply.Whole {
+		t.Fatalf("got %+v, %v", reply, err)
+	}
+}
+
 func TestStatusNamesTheHomesWhoseKeepersAreUnverified(t *testing.T) {
 	k := newKeptSpan(t, 3)
 	for _, k.keeper.logsUnverified = range []bool{false, true} {
