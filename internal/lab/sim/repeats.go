@@ -41,7 +41,8 @@ func (g *globe) notePromotion(old, s fleet.Span) {
 	g.promoted[c.Name] = p
 }
 
-// noteDoubtfulCuts remembers the failovers that have left an uncertain cut. No such failover is whole, and no other ceases to be.
+// noteDoubtfulCuts remembers the failovers that were to be whole, and have left an uncertain cut. No failover with such a cut is
+// whole, and no other ceases to be.
 func (g *globe) noteDoubtfulCuts(m *fleet.Map) {
 	for _, s := range m.Spans {
 		for _, r := range s.RetiredCopies {
@@ -50,7 +51,7 @@ func (g *globe) noteDoubtfulCuts(m *fleet.Map) {
 				continue
 			}
 			record := directory.DescribeFailovers(m.Failovers[i : i+1])[0]
-			if g.cutsInDoubt[record.ID] = true; record.Whole {
+			if g.cutsInDoubt[record.ID] = m.Failovers[i].Whole; record.Whole {
 				g.failf("the failover of %s is called whole, and has left %s", record.Cell, describeSpan(s))
 			}
 		}
