@@ -3,6 +3,7 @@ package check
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cellstone/checker/internal/history"
@@ -41,6 +42,29 @@ func TestChecksNoticePlantedFaults(t *testing.T) {
 				t.Errorf("it noticed nothing; broken: %v", slices.Collect(maps.Keys(c.broken)))
 			}
 		})
+	}
+}
+
+func TestWholeIsWithdrawnOnlyAfterACauseAndForGood(t *testing.T) {
+	for story, right := range map[string]bool{
+		"whole adopt not": true, "whole adopt whole not not": true,
+		"whole not": false, "whole not adopt": false, "not adopt whole": false, "whole adopt not whole": false,
+	} {
+		h := rightRecord()
+		record := check(h).toldFailovers()[0].Promotion
+		h.Notes = slices.DeleteFunc(h.Notes, func(n history.Note) bool { return strings.Contains(n.Command, "cell failover") })
+		m := model{History: *h}
+		for i, step := range strings.Fields(story) {
+			at := promoted + history.Time(i)*tick
+			if record.Whole = step == "whole"; step == "adopt" {
+				m.note(at, at+1, "cellstone cell adopt west-1", nil)
+			} else {
+				m.note(at, at+1, "cellstone cell failover east-1 --max-loss 1m", map[string]any{"records": []any{record}})
+			}
+		}
+		if broken := check(&m.History).broken["figures"]; len(broken) == 0 != right {
+			t.Errorf("%s: got %v", story, broken)
+		}
 	}
 }
 

@@ -104,15 +104,23 @@ func (c *checker) addToCut(cut *cut, l *ledger, epoch uint64) {
 	}
 }
 
-// adoptedInstead reports whether a cell went back in mid failover, and the operator adopted the new home because the command had not succeeded.
-// That gives up a keeper's log. A salvage must still list what is gone.
+// adoptedInstead reports whether a cell went back or a keeper was lost in mid failover, and the operator adopted the new home because the
+// command had not succeeded. That gives up a keeper's log. A salvage must still list what is gone.
 func (c *checker) adoptedInstead(f *failover, heir string) bool {
 	i := slices.IndexFunc(c.Notes, func(n history.Note) bool {
 		return n.Begin >= f.Begin && (n.Exit == 0 && strings.Contains(n.Command, "cell failover "+f.Cell) ||
 			strings.Contains(n.Command, "cell adopt "+heir))
 	})
 	return i >= 0 && strings.Contains(c.Notes[i].Command, "cell adopt ") &&
-		slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.cell != f.Cell && s.at > f.Begin && s.at < c.Notes[i].Begin })
+		(slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.cell != f.Cell && s.at > f.Begin && s.at < c.Notes[i].Begin }) ||
+			c.gaveUpLog(f, heir))
+}
+
+// gaveUpLog reports whether the scene says that the operator adopted a new home whose keeper was dead.
+func (c *checker) gaveUpLog(f *failover, heir string) bool {
+	return slices.ContainsFunc(c.Notes, func(n history.Note) bool {
+		return n.Command == "echo giving up the log of "+f.Cell+" for "+heir && n.Begin > f.Begin
+	})
 }
 
 func (c *checker) checkCut(cut *cut) {

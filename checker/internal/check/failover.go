@@ -16,8 +16,12 @@ type failover struct {
 	history.Promotion
 	Begin, End history.Time
 	restored   bool // The copy that goes on was restored from old disks, so it may lack writes that it had confirmed.
+	withoutLog bool // A new home was adopted without its keeper's log.
 	partial    bool // A command allowed it to leave spans behind.
 	endsWhole  bool // The last status that had it called it whole.
+
+	asked   history.Time // When a mention of it was asked for.
+	inEvent bool         // That was an event, which keeps what was said at the time.
 }
 
 // cutOff returns the earliest of its streams' cut-offs.
@@ -43,7 +47,7 @@ func mayDrop(failovers []*failover, begin, end history.Time) bool {
 func (c *checker) toldFailovers() (told []*failover) {
 	for _, s := range c.Statuses {
 		for _, p := range s.Failovers {
-			told = append(told, &failover{Promotion: p, End: s.End})
+			told = append(told, &failover{Promotion: p, asked: s.Begin, End: s.End})
 		}
 	}
 	for _, n := range c.Notes {
@@ -56,14 +60,14 @@ func (c *checker) toldFailovers() (told []*failover) {
 			continue
 		}
 		for _, p := range out.Records {
-			told = append(told, &failover{Promotion: p, End: n.End})
+			told = append(told, &failover{Promotion: p, asked: n.Begin, End: n.End})
 			if !c.expect("figures", out.Loss == nil || p.PossibleLoss != nil && *p.PossibleLoss <= *out.Loss) {
 				c.fail("figures", "%v %s understates its own record: %s", n.Begin, n.Command, n.Output)
 			}
 		}
 		for _, e := range out.Events {
 			if e.Failover != nil {
-				told = append(told, &failover{Promotion: *e.Failover, End: n.End})
+				told = append(told, &failover{Promotion: *e.Failover, End: n.End, inEvent: true})
 			}
 		}
 	}
@@ -73,12 +77,11 @@ func (c *checker) toldFailovers() (told []*failover) {
 
 // failovers returns each promotion once, and compares the figures that were given for it.
 func (c *checker) failovers() (all []*failover) {
-	for _, f := range c.toldFailovers() {
+	told := c.toldFailovers()
+	for _, f := range told {
 		if i := slices.IndexFunc(all, func(g *failover) bool { return g.ID == f.ID }); i >= 0 {
-			if c.mayCeaseToBeWhole(all[i]) { // The first event keeps what was said at first.
-				f.Whole = all[i].Whole
-			}
-			if !c.expect("figures", reflect.DeepEqual(f.Promotion, all[i].Promotion)) {
+			same := f.Promotion
+			if same.Whole = all[i].Whole; !c.expect("figures", reflect.DeepEqual(same, all[i].Promotion)) {
 				a, _ := json.Marshal(all[i].Promotion)
 				b, _ := json.Marshal(f.Promotion)
 				c.fail("figures", "%s at %v, and %s at %v", a, all[i].End, b, f.End)
@@ -95,7 +98,11 @@ func (c *checker) failovers() (all []*failover) {
 			c.fail("figures", "no command allowed %s", text)
 		}
 		f.restored = slices.ContainsFunc(f.Streams, func(s history.Stream) bool { return c.setbackOf(s.Standby, f.cutOff(), f.End) != nil })
+		f.withoutLog = slices.ContainsFunc(f.Streams, func(s history.Stream) bool { return c.gaveUpLog(f, s.Standby) })
 		all = append(all, f)
+	}
+	for _, f := range all {
+		c.checkWithdrawal(f, slices.DeleteFunc(slices.Clone(told), func(g *failover) bool { return g.ID != f.ID }))
 	}
 	for _, s := range c.Statuses {
 		for _, f := range all {
@@ -107,11 +114,28 @@ func (c *checker) failovers() (all []*failover) {
 	return all
 }
 
-// mayCeaseToBeWhole reports whether a cell went back after a failover began, or the operator gave something up.
-func (c *checker) mayCeaseToBeWhole(f *failover) bool {
-	return slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.at > f.Begin }) ||
+// checkWithdrawal demands that a failover ceases to be whole only after a cause, and is never whole again. Its mentions are in order.
+func (c *checker) checkWithdrawal(f *failover, mentions []*failover) {
+	first := slices.IndexFunc(mentions, func(m *failover) bool { return !m.Whole })
+	if first < 0 || !slices.ContainsFunc(mentions, func(m *failover) bool { return m.Whole }) {
+		return
+	}
+	withdrawn := mentions[first].End
+	if !c.expect("figures", c.mayCeaseToBeWhole(f, withdrawn)) {
+		c.fail("figures", "the failover %s of %s was called whole, and at %v not, with no cause", f.ID, f.Cell, withdrawn)
+	}
+	for _, m := range mentions {
+		if m.Whole && !m.inEvent && !c.expect("figures", m.asked <= withdrawn) {
+			c.fail("figures", "the failover %s of %s was not whole at %v, and whole at %v", f.ID, f.Cell, withdrawn, m.End)
+		}
+	}
+}
+
+// mayCeaseToBeWhole reports whether a cell went back, or the operator gave something up, between a failover's beginning and some time.
+func (c *checker) mayCeaseToBeWhole(f *failover, by history.Time) bool {
+	return slices.ContainsFunc(c.setbacks, func(s *setback) bool { return s.at > f.Begin && s.at < by }) ||
 		slices.ContainsFunc(c.Notes, func(n history.Note) bool {
-			return n.Begin >= f.Begin && (strings.Contains(n.Command, "cell adopt ") || strings.Contains(n.Command, "cell forget "))
+			return n.Begin >= f.Begin && n.Begin < by && (strings.Contains(n.Command, "cell adopt ") || strings.Contains(n.Command, "cell forget "))
 		})
 }
 

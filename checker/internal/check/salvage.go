@@ -63,7 +63,7 @@ func (c *checker) checkSalvage(all []*ledger, f *failover, failovers []*failover
 			c.fail("salvage-extra", "it lists a write with no key: %+v", w)
 		}
 	}
-	listed, mayListKept := s.byKey(), s.Uncertain && len(c.setbacks) > 0
+	listed, mayListKept := s.byKey(), s.Uncertain && (len(c.setbacks) > 0 || f.withoutLog)
 	if !s.Partial && !mayListKept {
 		first := slices.IndexFunc(failovers, func(g *failover) bool { return c.salvageOf(g) == i }) // It lists what each of them dropped.
 		c.checkSalvagedSlots(listed, failovers[first])

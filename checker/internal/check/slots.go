@@ -200,7 +200,7 @@ func (p *past) rewind(s *history.Step, failovers []*failover) {
 			continue
 		}
 		for j := n - 1; j >= 0 && p.steps[j].End > f.cutOff()-history.DateError &&
-			(f.restored || !p.steps[j].Wait || p.steps[j].Outcome != history.OK); j-- {
+			(f.restored || f.withoutLog || !p.steps[j].Wait || p.steps[j].Outcome != history.OK); j-- {
 			p.before[n] = union(p.before[n], p.before[j])
 		}
 	}
