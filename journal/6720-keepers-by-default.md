@@ -32,7 +32,7 @@ The gate opened after 1,015 passes of new seeds from 676001, with the shard's fi
 | 673040 | The operator adopted a home that waited for a dead keeper's tail, which may drop orders. The sale's checks knew only of restores. | They allow for it, once an operator has given such a word and a log is retired. |
 | 676125 | A cell lost power half a second after its founding. The simulation's stand-in for membership did not resume a founding. | It does. |
 | 686003 | A wrong guess of this work. A failover's record was to lose its `whole` once a new home had found a gap, but a report must never change. | Withdrawn. Only the command's own outcome says so. |
-| 633080 | It had passed the bound on a process's turns. It passes on four reconstructions of that code, so the failure is **not explained.** Its busiest process took under 180,000 of 300,000 turns, and about a tenth of its calls were for keepers. | Nothing. No other seed came to the bound. |
+| 633080 | It had passed the bound on a process's turns. It passes on four reconstructions of that code, so this work could not explain the failure; [7030](7030-an-independent-test-of-recoveries.md#seed-633080-is-explained) does. Its busiest process took under 180,000 of 300,000 turns, and about a tenth of its calls were for keepers. | Nothing. No other seed came to the bound. |
 
 An independent test also found that a tail was taken for a sign of a restore, so an old standby's salvage called live keys maybe deleted.
 
