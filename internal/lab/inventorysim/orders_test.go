@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // revisions are what has been asked of an order, and promised. A seed gives it at most two returns, each of one unit of its
@@ -196,6 +197,41 @@ func TestAnOrderIsUpdatedOnlyFromItsVersion(t *testing.T) {
 		st.requireCode(inventory.OrderFinal, errorIn(st.inv.Cancel(st.driver(), c.id, false)))
 		st.requireCode("", errorIn(st.inv.Return(st.driver(), c.id, inventory.Return{RequestID: "a", Lines: mugs(1)}, false)))
 		st.requireMugs(9)
+	})
+}
+
+// Its caller would otherwise read the order and apply the same edit again.
+func TestTheRepeatOfAnUpdateIsKnownAfterAReturnAndACancel(t *testing.T) {
+	tellInBothPlaces(t, func(st story, rest func(*cart)) {
+		st.stock("mug", 10)
+		c := st.order(mugs(2))
+		asked := inventory.Update{Order: new([]byte("paid")), IfVersion: new(c.record.Version)}
+		st.requireCode("", errorIn(st.inv.Update(st.driver(), c.id, asked, false)))
+		st.requireCode("", errorIn(st.inv.Return(st.driver(), c.id, inventory.Return{RequestID: "a", Lines: mugs(1)}, false)))
+		returned := c.record.Version
+		c.cancelSent = true
+		st.requireCode("", errorIn(st.inv.Cancel(st.driver(), c.id, false)))
+		rest(c)
+		again, err := st.inv.Update(st.driver(), c.id, asked, false)
+		st.require(err == nil && again.Duplicate, "the repeat gave %+v, %v", again, err)
+		asked.IfVersion = &returned // No update has been made from this version.
+		st.requireCode(inventory.VersionChanged, errorIn(st.inv.Update(st.driver(), c.id, asked, false)))
+	})
+}
+
+// A backup cuts every span at one version, so it would otherwise have the order in neither place.
+func TestAnOrderLeavesItsShardAtALaterVersionThanItEntersAnArchiveThatIsAhead(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 10)
+		c := st.order(mugs(3))
+		archive := st.span(inventory.Archive, "")
+		archive.now = func() eval.Time { return eval.Time{Wall: st.wall().Add(1500 * ms), Mono: st.now} }
+		for _, requestID := range []string{"a", "b"} { // The second copy replaces the first.
+			st.archive(c)
+			copied, deleted := archive.primary[c.keyInArchive].Version, st.shard(east).primary["{east/0}/horizon"].Version
+			st.require(deleted > copied, "the order was deleted %v before it was copied", copied.Sub(deleted))
+			st.requireCode("", errorIn(st.inv.Return(st.driver(), c.id, inventory.Return{RequestID: requestID, Lines: mugs(1)}, false)))
+		}
 	})
 }
 

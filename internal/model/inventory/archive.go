@@ -31,9 +31,11 @@ const (
 	// These bound the time between two batches of a round.
 	minBatchInterval, maxBatchInterval = 3 * time.Millisecond, 10 * time.Millisecond
 
-	// clockAllowance passes between a copy and its delete. A backup cuts each cell by its own clock, and could otherwise have
-	// the delete without the copy. It is twice the difference of clocks that docs/operations/backup.md allows.
+	// A backup cuts each cell by its own clock, and must not have a delete without its copy. So the delete waits until the caller's
+	// clock is clockAllowance past the copy's version. That covers an archive that is up to maxArchiveLead ahead, as when one cell is
+	// ahead and the other behind by all that the fleet tolerates.
 	clockAllowance = 200 * time.Millisecond
+	maxArchiveLead = 2 * kv.TimeTolerance
 )
 
 // batches splits rows into runs that each fit in one command.
@@ -123,13 +125,14 @@ func (c call) archive(shard Shard, carts []finishedCart, now kv.Timestamp) error
 	return c.each(len(all), func(c call, i int) error {
 		c.Wait(nil, time.Duration(i)*interval)
 		horizon, err := c.seal(shard, all[i])
-		if err == nil {
-			err = c.copyToArchive(all[i])
-		}
 		if err != nil {
 			return err
 		}
-		c.Wait(nil, clockAllowance)
+		copied, err := c.copyToArchive(all[i])
+		if err != nil {
+			return err
+		}
+		c.Wait(nil, clockAllowance+min(max(copied.Sub(c.Wall()), 0), maxArchiveLead))
 		return c.removeCarts(shard, all[i], horizon, int64(latest))
 	})
 }
@@ -153,7 +156,8 @@ func (c call) seal(shard Shard, carts []finishedCart) (horizon int64, _ error) {
 }
 
 // copyToArchive sends one command for each of the archive's tags, unless the archive has some of the carts already.
-func (c call) copyToArchive(carts []finishedCart) error {
+// It returns the latest version among the archive's rows of them.
+func (c call) copyToArchive(carts []finishedCart) (kv.Version, error) {
 	var groups [][]finishedCart
 	var lastTag []byte
 	for _, cart := range carts {
@@ -162,33 +166,49 @@ func (c call) copyToArchive(carts []finishedCart) error {
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], cart)
 	}
-	return c.each(len(groups), func(c call, i int) error {
+	latest := make([]kv.Version, len(groups))
+	err := c.each(len(groups), func(c call, i int) error {
 		var ops []kv.Op
 		for _, cart := range groups[i] {
 			ops = append(ops, cart.copyOver(kv.Item{}))
 		}
-		if result, err := c.exec(Archive, c.protected(ops...)); err != nil || result.Code == kv.OK {
+		result, err := c.exec(Archive, c.protected(ops...))
+		if err != nil {
 			return err
+		} else if result.Code == kv.OK {
+			latest[i] = result.Items[0].Version
+			return nil
 		}
-		return c.each(len(groups[i]), func(c call, j int) error { return c.copyAgain(groups[i][j]) })
+		again := make([]kv.Version, len(groups[i]))
+		err = c.each(len(again), func(c call, j int) (err error) {
+			again[j], err = c.copyAgain(groups[i][j])
+			return err
+		})
+		latest[i] = slices.Max(again)
+		return err
 	})
+	return slices.Max(latest), err
 }
 
 func (cart finishedCart) copyOver(archived kv.Item) kv.Op {
 	return kv.Op{Kind: kv.Put, Key: archiveKey(cart.id), If: unchanged(archived), Value: cart.sealed}
 }
 
-// copyAgain writes a cart even if the archive has the same version, since its standby may not.
-func (c call) copyAgain(cart finishedCart) error {
+// copyAgain writes a cart even if the archive has the same version, since its standby may not. It returns the row's version.
+func (c call) copyAgain(cart finishedCart) (kv.Version, error) {
 	result, err := c.exec(Archive, kv.Command{Ops: []kv.Op{get(archiveKey(cart.id))}})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	archived, err := decodeCart(result.Items[0])
 	if err != nil || archived.Version > cart.version {
-		return err
+		return archived.row.Version, err
 	}
-	return mustHold(c.exec(Archive, c.protected(cart.copyOver(archived.row))))
+	result, err = c.exec(Archive, c.protected(cart.copyOver(archived.row)))
+	if err := mustHold(result, err); err != nil {
+		return 0, err
+	}
+	return result.Items[0].Version, nil
 }
 
 // removeCarts deletes those of some carts that are still as they were sealed. In the same transaction it raises the horizon,

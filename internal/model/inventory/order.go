@@ -16,7 +16,7 @@ import (
 
 // revised returns the next version of an order, for the caller to change.
 func (r Record) revised(now kv.Timestamp) Record {
-	r.replaced, r.Version = r.Version, max(r.Version+1, now) // A version that a failover has dropped is not given out again.
+	r.Version = max(r.Version+1, now) // A version that a failover has dropped is not given out again.
 	r.Waited, r.Sealed = r.Waited || r.Sealed, false
 	return r
 }
@@ -138,12 +138,13 @@ func (inv *Inventory) Update(d Driver, id CartID, asked Update, waitRemote bool)
 			return old, err
 		case asked.Final && old.State == Canceled:
 			return old, errCanceled(id)
-		case asked.IfVersion != nil && *asked.IfVersion != old.Version && !(isDone && old.wasChanged() && *asked.IfVersion == old.replaced):
+		case asked.IfVersion != nil && *asked.IfVersion != old.Version && !(isDone && old.replaced != 0 && *asked.IfVersion == old.replaced):
 			return old, failf(VersionChanged, "order %v has version %d, and not %d", id, old.Version, *asked.IfVersion)
 		case isDone:
 			return old, nil
 		}
 		next := old.revised(now)
+		next.replaced = old.Version
 		if next.Final = old.Final || asked.Final; replacesText {
 			next.Order, next.firstText = *asked.Order, cmp.Or(old.firstText, digestOfText(old.Order))
 		}

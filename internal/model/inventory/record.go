@@ -75,7 +75,7 @@ type Record struct {
 	Scrapped []Line     // The part of those that was not restocked.
 
 	keys      uint64          // The digestOf the operations that were placed with the order.
-	replaced  kv.Version      // The version before this one.
+	replaced  kv.Version      // The version that its last update replaced, by which a repeat of that is known. Zero if it has had none.
 	firstText uint64          // The digestOfText with which it was placed, once that has been replaced.
 	returns   []returnRequest // Those that it has had.
 }
