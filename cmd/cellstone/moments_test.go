@@ -61,6 +61,10 @@ func TestAFeedStartsFromATime(t *testing.T) {
 	if sh.must(err); len(resp.Changes) != 1 || resp.Changes[0].GetKey() != "late" {
 		t.Errorf("gRPC gave %v", resp)
 	}
+	resp, err = changesOverGRPC(t, sh.fleet())(t.Context(), &pb.ChangesRequest{Table: "prices", Since: timestamppb.New(time.Time{})})
+	if sh.must(err); len(resp.Changes) != 2 {
+		t.Errorf("since the year 1, gRPC gave %v", resp)
+	}
 	sh.run("changes", "--table=prices", "--since=2999-01-01T00:00:00Z").exits(2).says("future")
 	sh.run("changes", "--table=prices", "--since=yesterday").exits(2)
 	sh.ok("table", "alter", "default", "--feed=1h")
@@ -79,6 +83,8 @@ func TestAChainOfBackupsRestoresWhatItCoversAndRefusesTheRest(t *testing.T) {
 	for _, table := range tables {
 		sh.ok("table", "create", table, "--feed=1h", "--spans="+table)
 	}
+	sh.ok("table", "create", "neighbor", "--feed=1h", "--spans=shared")
+	sh.insist("put", "uncounted", "1", "--table=neighbor")
 	token := sh.ok("token", "create", "nightly", "--role=backup").field("token")
 	increment := func() reply { return sh.insist("backup", "create", dir, "--incremental", "--token="+token) }
 	each("put", "kept", "1")
@@ -191,7 +197,9 @@ func TestAnInventoryIsRestoredBesideItselfAsItWasBeforeABadRelease(t *testing.T)
 	sh.insist("stock", "add", "mug", "--by=100")
 	sh.ok("backup", "create", dir, "--incremental").has(`{"keys": 0, "in_full": ["default"]}`)
 
-	sh.ok("backup", "restore", dir, "--inventory=default", "--as=before", "--at="+before)
+	if r := sh.ok("backup", "restore", dir, "--inventory=default", "--as=before", "--at="+before); strings.Contains(r.stderr, "Repaired") {
+		t.Errorf("nothing was oversold, and the restore said: %s", r.stderr)
+	}
 	for _, id := range []string{inBase, archived, recent} {
 		sh.ok("cart", "get", id, "--inventory=before").has(`{"state": "placed"}`)
 		sh.ok("cart", "get", id).has(`{"state": "canceled"}`)
@@ -201,6 +209,9 @@ func TestAnInventoryIsRestoredBesideItselfAsItWasBeforeABadRelease(t *testing.T)
 	sh.ok("inventory", "check", "before")
 	sh.ok("backup", "restore", dir, "--inventory=default", "--as=last")
 	sh.ok("stock", "get", "mug", "--inventory=last").has(`{"available": 110}`)
+	again := t.TempDir() // The shards of "last" have been opened by a repair.
+	sh.ok("backup", "create", again)
+	sh.ok("backup", "restore", again, "--inventory=last", "--as=again").has(`{"kept": 0}`)
 	sh.run("backup", "restore", dir, "--inventory=default").fails(3, "table_not_empty")
 	sh.run("backup", "restore", dir, "--inventory=none", "--as=never").fails(1, "unknown_inventory")
 }

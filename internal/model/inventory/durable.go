@@ -27,10 +27,11 @@ func DurableKey(key []byte) []byte {
 	return []byte("{" + string(shard) + "}/" + rowDurable)
 }
 
-// IsDurableKey reports whether a key of the table of carts is that row. A restore leaves it out, as its generation is another table's.
-func IsDurableKey(key []byte) bool {
+// IsGateKey reports whether a key of the table of carts says whether its shard is open, or durable. A restore leaves those out,
+// as their epochs and generation are another table's.
+func IsGateKey(key []byte) bool {
 	_, row := rowOf(key)
-	return string(row) == rowDurable
+	return string(row) == rowDurable || string(row) == rowOpen || string(row) == rowSettled
 }
 
 // SetDurable gives an open shard the layout's setting, unless it has a later one. If it has had to make the shard durable, or

@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -238,7 +239,18 @@ func (m *Moment) count(ctx context.Context, o Options) error {
 	if m.overlay == nil {
 		m.sources = slices.DeleteFunc(m.sources, func(s source) bool { return s.Name == "" })
 	}
-	err := verifySources(ctx, m.sources, o)
+	wanted := map[string]bool{}
+	for _, spec := range m.Tables {
+		wanted[spec.Name] = true
+	}
+	err := verifySources(ctx, m.sources, func(storedTable string, b block) (keys int) {
+		for _, row := range b.rows[:b.keys()] { // Those of a group can be another table's.
+			if table, _ := sharedtable.Unwrap(storedTable, row.Key); wanted[table] {
+				keys++
+			}
+		}
+		return keys
+	}, o)
 	m.Files, m.Feeds = nil, nil
 	for _, s := range m.sources {
 		m.Files = append(m.Files, s.File)

@@ -48,7 +48,7 @@ func (to destinations) partsIn(l Layout) []Part {
 }
 
 // sort returns some rows of a stored table as they are to be stored, by the table that takes them. It leaves out the rows of a
-// shared table that the backup does not list, which its fleet had forgotten, and the shards' own setting of durability.
+// shared table that the backup does not list, which its fleet had forgotten, and those that say whether a shard is open or durable.
 func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]eval.Keyed {
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
@@ -68,7 +68,7 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 		if spec.Group != "" {
 			row.Key = sharedtable.AppendKey(nil, spec.Name, row.Key)
 		}
-		if listed && (spec.Shards == 0 || !inventory.IsDurableKey(row.Key)) {
+		if listed && (spec.Shards == 0 || !inventory.IsGateKey(row.Key)) {
 			sorted[spec.StoredIn()] = append(sorted[spec.StoredIn()], row)
 		}
 	}

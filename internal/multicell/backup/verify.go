@@ -26,7 +26,7 @@ func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 			}
 		}
 	}
-	if err := verifySources(ctx, sources, o); err != nil {
+	if err := verifySources(ctx, sources, func(_ string, b block) int { return b.keys() }, o); err != nil {
 		return nil, err
 	}
 	last := c[len(c)-1]
@@ -37,14 +37,14 @@ func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 // FirstCut returns, after Verify, the time of the first backup in the store.
 func (m *Manifest) FirstCut() time.Time { return m.firstCut }
 
-// verifySources reads some sources to their ends, and notes the keys and the size that each has given.
-func verifySources(ctx context.Context, sources []source, o Options) error {
+// verifySources reads some sources to their ends, and notes the size that each has given, and the keys that count.
+func verifySources(ctx context.Context, sources []source, keysIn func(storedTable string, b block) int, o Options) error {
 	size, meter := sizeOf(sources), o.meter("verifying")
 	err := each(ctx, len(sources), min(runtime.GOMAXPROCS(0), 8), func(ctx context.Context, i int) error {
 		s := &sources[i]
 		s.Rows, s.Size = 0, 0
 		return s.read(ctx, func(b block) error {
-			s.Rows, s.Size = s.Rows+int64(b.keys()), s.Size+int64(b.size)
+			s.Rows, s.Size = s.Rows+int64(keysIn(s.Table, b)), s.Size+int64(b.size)
 			meter.add(float64(b.size)/float64(max(1, size)), b.keys(), b.encoded)
 			return context.Cause(ctx)
 		})

@@ -51,7 +51,7 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 	var resp *pb.ChangesResponse
 	options := client.FeedOptions{After: client.FeedCursor(req.Cursor), ScanFirst: req.ScanFirst, Share: int(req.Share), Shares: int(req.Shares)}
 	if req.Since != nil {
-		options.Since = req.Since.AsTime()
+		options.Since = givenTime(req.Since)
 	}
 	feed, err := open(ctx, options)
 	if err == nil {
@@ -61,6 +61,14 @@ func (s feedService) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.C
 		forwarded.Note(s.traffic, false, err, false)
 	}
 	return resp, err
+}
+
+// givenTime is never the zero time, which would mean that none was given. Some languages send that one for "the beginning".
+func givenTime(t *timestamppb.Timestamp) time.Time {
+	if given := t.AsTime(); !given.IsZero() {
+		return given
+	}
+	return time.Unix(0, 0)
 }
 
 // gatherChanges joins batches until every part of the table has answered, and either some have changed or a time has come.

@@ -115,10 +115,10 @@ func (s inventoryService) ListCarts(ctx context.Context, req *pb.ListCartsReques
 	const defaultLimit = 100
 	filter := client.CartFilter{State: client.CartState(req.State)}
 	if req.Since != nil {
-		filter.Since = req.Since.AsTime()
+		filter.Since = givenTime(req.Since)
 	}
 	if req.Until != nil {
-		filter.Until = req.Until.AsTime()
+		filter.Until = givenTime(req.Until)
 	}
 	page, err := s.open(ctx, req).CustomerOrShop(req.Customer).ListCarts(ctx, filter, req.Cursor, int(cmp.Or(req.Limit, defaultLimit)))
 	if _, err := s.sortOut(err, false); err != nil {

@@ -106,7 +106,9 @@ func (r restoredInventories) Close(ctx context.Context, name string) error {
 func (r restoredInventories) Repair(ctx context.Context, name string) error {
 	audit, err := r.client.Inventory(name).Repair(ctx, true)
 	for _, found := range audit.Imbalances {
-		r.progress(fmt.Sprintf("Repaired in inventory %s. %s", name, describeImbalance(found)))
+		if found.Oversold > 0 { // The rest is routine: an increment leaves out the counters of every item that was sold.
+			r.progress(fmt.Sprintf("Repaired in inventory %s. %s", name, describeImbalance(found)))
+		}
 	}
 	return err
 }
