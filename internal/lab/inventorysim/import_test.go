@@ -2,6 +2,7 @@ package inventorysim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +50,28 @@ func TestAnImportThatIsRepeatedThroughFaultsAddsEachItemOnce(t *testing.T) {
 	}
 	if seen["import unknown"] == 0 {
 		t.Errorf("no import was interrupted: %v", seen)
+	}
+}
+
+// The same request id takes no other lines, and a new one would add some twice.
+func TestAnImportAddsEveryItemButThoseThatCannotBeAdded(t *testing.T) {
+	w := newWorld(1, twoCells)
+	w.run(func(t *actor.Task) {
+		inv, lines := w.newHandle(), []inventory.Line{{Item: "full", Quantity: inventory.MaxStock}}
+		if _, err := inv.ImportStock(w.call(t, t), lines, "first"); err != nil {
+			w.failf("the first import gave %v", err)
+		}
+		for i := range 6000 { // That is more than an import has on their way at once.
+			lines = append(lines, inventory.Line{Item: fmt.Sprintf("item-%04d", i), Quantity: 1})
+		}
+		if _, err := inv.ImportStock(w.call(t, t), lines, "second"); inventory.CodeOf(err) != inventory.Unknown || !strings.Contains(err.Error(), `"full"`) {
+			w.failf("the second import gave %v", err)
+		}
+		if stock, err := inv.Stock(w.call(t, t), "item-5999"); err != nil || stock.Available != 1 {
+			w.failf("the last item's count is %+v, %v", stock, err)
+		}
+	})
+	if w.scheduler.Close(); w.failure != "" {
+		t.Fatal(w.failure)
 	}
 }

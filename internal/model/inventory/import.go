@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -78,9 +79,11 @@ func (c call) claimImport(requestID string, claim []byte) (first []byte, _ error
 	return claim, err
 }
 
+// addAll goes on past an item that can never be added. Every repeat would otherwise stop at it, and nothing could add just the rest.
 func (c call) addAll(lines []Line, requestID string) error {
 	var taken, done atomic.Int64
 	var failed atomic.Bool
+	unfit := make([]error, len(lines))
 	began := c.Now()
 	err := c.each(min(len(lines), importWidth), func(c call, _ int) error {
 		for i := taken.Add(1) - 1; i < int64(len(lines)) && !failed.Load(); i = taken.Add(1) - 1 {
@@ -88,7 +91,10 @@ func (c call) addAll(lines []Line, requestID string) error {
 				c.Wait(nil, early)
 			}
 			r := restock{call: c, item: lines[i].Item, by: lines[i].Quantity, request: requestKey(lines[i].Item, requestID)}
-			if err := c.patiently(r.attempt); err != nil {
+			if err := c.patiently(r.attempt); CodeOf(err) == Overflow || CodeOf(err) == RequestIDReused {
+				unfit[i] = err
+				continue
+			} else if err != nil {
 				failed.Store(true)
 				return err
 			}
@@ -100,5 +106,14 @@ func (c call) addAll(lines []Line, requestID string) error {
 	if err != nil {
 		return failf(Unknown, "the import stopped after %d of its %d items, and can be repeated with the same request id: %v", done.Load(), len(lines), err)
 	}
-	return nil
+	return errUnfitItems(slices.DeleteFunc(unfit, func(err error) bool { return err == nil }))
+}
+
+// errUnfitItems is Unknown, since every other outcome says that nothing has changed.
+func errUnfitItems(unfit []error) error {
+	const mostNamed = 20
+	if len(unfit) == 0 {
+		return nil
+	}
+	return failf(Unknown, "the import has added every item but %d, which no repeat will add: %v", len(unfit), errors.Join(unfit[:min(len(unfit), mostNamed)]...))
 }
