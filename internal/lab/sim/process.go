@@ -94,7 +94,9 @@ func (p *process) open() {
 	if s.settings.background.maintenance {
 		config.KnownSize = func(keyspace.Bounds) uint64 { return 1 << 30 } // So consistency checks go in pieces.
 	}
-	config.SweepPause = s.settings.background.sweepPause
+	if config.SweepPause = s.settings.background.sweepPause; config.SweepPause == time.Second {
+		config.ScheduleMemory = 256 // It holds two or three keys, and the rest wait for a pass.
+	}
 	s.settings.limits.configure(&config)
 	if s.settings.copiesInPieces {
 		config.SizeOf = func(keyspace.Bounds) (uint64, error) { return 4 * snapshot.DefaultPieceSize, nil }

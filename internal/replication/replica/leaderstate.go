@@ -102,7 +102,9 @@ func (r *Replica) resign() {
 	if t == nil {
 		return
 	}
-	r.leaderState = nil
+	if r.leaderState = nil; t.eval != nil {
+		t.eval.Release()
+	}
 	r.env.Host.Changed()
 	t.queue.Drain(func(req *Request) { req.End(kv.Moved) })
 	t.timedWrites.end(kv.Moved)

@@ -2,8 +2,9 @@ package replica
 
 import "time"
 
-// A leader sweeps one page at each tick. Between ticks, the node's leaders take turns at longer pages, which get up to a
-// quarter of the event loop's time while no client needs it. See journal/6513-a-sweep-that-keeps-up.md.
+// A leader sweeps one page at each tick. Between ticks, the node's leaders take turns at further pages, which get up to a
+// quarter of the event loop's time while no client needs it. A leader that is asleep wakes for the keys that it has scheduled.
+// See journal/6513-a-sweep-that-keeps-up.md.
 const (
 	leastSweepGap = 4 * time.Millisecond // Each page may cost a round.
 	sweepSlowdown = 4
@@ -16,18 +17,25 @@ const StaleExpiryIndex = "the expiry index disagrees with some rows, which is a 
 // maySweep reports whether the range can afford a sweep's entries, and is known to be the right one to write them.
 func (t *leaderState) maySweep() bool { return !t.exhausted() && !t.replica.lacksMappedGeneration() }
 
-func (t *leaderState) wantsToHurrySweep() bool {
-	return t.eval != nil && t.eval.SweepUnderWay() && !t.replica.env.Gate.Crowded() && !t.full() && t.maySweep()
+// nextHurriedSweep returns when the leader next wants a hurried page, or Never.
+func (t *leaderState) nextHurriedSweep() time.Duration {
+	r := t.replica
+	if t.eval == nil {
+		return Never
+	}
+	wait, ok := t.eval.UntilHurriedSweep()
+	if !ok || r.env.Gate.Crowded() || t.full() || !t.maySweep() {
+		return Never
+	}
+	return max(r.now()+wait, r.env.nextHurriedSweep)
 }
 
-func (t *leaderState) mayHurrySweep() bool {
-	return t.replica.now() >= t.replica.env.nextHurriedSweep && t.wantsToHurrySweep()
-}
+func (t *leaderState) mayHurrySweep() bool { return t.replica.now() >= t.nextHurriedSweep() }
 
 // planSweep wakes the leader for its next hurried page. If that is overdue, it is waiting for something else.
 func (t *leaderState) planSweep() {
-	if r := t.replica; r.env.nextHurriedSweep > r.now() && t.wantsToHurrySweep() {
-		r.wakeBy(r.env.nextHurriedSweep)
+	if next := t.nextHurriedSweep(); next > t.replica.now() {
+		t.replica.wakeBy(next)
 	}
 }
 
@@ -39,7 +47,9 @@ func (t *leaderState) sweepOnce() {
 		return
 	} else if !t.sweep {
 		sweep = t.eval.HurrySweep
+		t.stir() // The schedule may have woken it.
 	}
+	hurried := !t.sweep
 	t.sweep = false
 	began := r.env.Host.Stopwatch()
 	stale, err := sweep()
@@ -49,7 +59,7 @@ func (t *leaderState) sweepOnce() {
 	if stale > 0 {
 		r.logger.Error(StaleExpiryIndex, "entries", stale)
 	}
-	if t.eval.SweepUnderWay() {
+	if wait, ok := t.eval.UntilHurriedSweep(); hurried || ok && wait == 0 {
 		gap := max(leastSweepGap, sweepSlowdown*(r.env.Host.Stopwatch()-began))
 		r.env.nextHurriedSweep = max(r.env.nextHurriedSweep, r.now()+gap)
 	}

@@ -36,6 +36,9 @@ func (c Config) peerQueueMemory() bytesize.Size { return c.Memory / 8 }
 // readQueueMemory is for the requests that wait for their rows to be read from the disk.
 func (c Config) readQueueMemory() bytesize.Size { return c.scalable() / 32 }
 
+// scheduleMemory is for the keys that expire soon, in the ranges that the node leads.
+func (c Config) scheduleMemory() bytesize.Size { return c.scalable() / 32 }
+
 // fetchMemory is for the rows that are being read ahead, and again for those that have been.
 func (c Config) fetchMemory() bytesize.Size { return min(c.scalable()/32, store.DefaultFetchMemory) }
 

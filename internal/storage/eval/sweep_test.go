@@ -90,6 +90,7 @@ func TestOnePageOfASweepReadsABoundedNumberOfBytes(t *testing.T) {
 	for due, effects := r.sweep(); due; due, effects = r.sweep() {
 		deleted = append(deleted, len(effects.Changes))
 	}
+	deleted = slices.DeleteFunc(deleted, func(n int) bool { return n == 0 }) // The pass may find that the schedule has left it nothing.
 	if want := []int{4, 4, 4}; !slices.Equal(deleted, want) {
 		t.Errorf("the pages deleted %v keys, not %v", deleted, want)
 	}
