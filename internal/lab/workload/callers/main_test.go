@@ -3,10 +3,16 @@
 package callers
 
 import (
+	"bytes"
+	"context"
 	"flag"
+	"os"
+	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 
+	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -21,6 +27,25 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func dial(b *testing.B, cell adminapi.Finder) *client.Client {
+	c := must(client.Dial(b.Context(), client.Config{Addrs: cell.Addrs, Token: cell.Token}))
+	b.Cleanup(func() { c.Close() })
+	return c
+}
+
+// mustRun runs a command of the program, which must succeed unless ctx ends first.
+func mustRun(ctx context.Context, b *testing.B, cell adminapi.Finder, args ...string) []byte {
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, *program, args...)
+	cmd.Env = append(os.Environ(), "CELLSTONE_ADDR="+strings.Join(cell.Addrs, ","), "CELLSTONE_TOKEN="+cell.Token)
+	cmd.Stderr = &complaint
+	output, err := cmd.Output()
+	if err != nil && ctx.Err() == nil {
+		b.Errorf("%v: %v: %s", args, err, &complaint)
+	}
+	return output
 }
 
 // startCell starts a cell on half of the cores, and keeps this process to the others until the benchmark ends.

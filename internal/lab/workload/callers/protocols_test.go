@@ -118,9 +118,7 @@ func cpuSeconds(b *testing.B, cell adminapi.Finder) (nodes, own float64) {
 }
 
 func goCallers(b *testing.B, cell adminapi.Finder) func(string) caller {
-	c := must(client.Dial(b.Context(), client.Config{Addrs: cell.Addrs, Token: cell.Token}))
-	b.Cleanup(func() { c.Close() })
-	table := c.Table("default")
+	table := dial(b, cell).Table("default")
 	return func(string) caller {
 		return func(ctx context.Context, key, id string) (left, read int64, err error) {
 			added, err := table.Add(ctx, key, -1, client.Min(floor), client.RequestID(id))

@@ -11,11 +11,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,19 +24,13 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-var rows = flag.Int("rows", 600_000, "how many rows BenchmarkTransfer imports and exports")
+var rows = flag.Int("rows", 600_000, "how many rows BenchmarkTransfer and BenchmarkRows import")
 
 // BenchmarkTransfer times `import` and `export` on an idle cell, and then checkout at -rate, alone and beside each.
 func BenchmarkTransfer(b *testing.B) {
 	cell, dir := startCell(b, 3, false), b.TempDir()
 	files := map[string]string{"import": filepath.Join(dir, "in.jsonl"), "export": filepath.Join(dir, "out.jsonl")}
-	run := func(ctx context.Context, args ...string) {
-		cmd := exec.CommandContext(ctx, *program, args...)
-		cmd.Env = append(os.Environ(), "CELLSTONE_ADDR="+strings.Join(cell.Addrs, ","), "CELLSTONE_TOKEN="+cell.Token)
-		if output, err := cmd.CombinedOutput(); err != nil && ctx.Err() == nil {
-			b.Errorf("%v: %v: %s", args, err, output)
-		}
-	}
+	run := func(ctx context.Context, args ...string) { mustRun(ctx, b, cell, args...) }
 	run(b.Context(), "table", "create", "orders")
 	writeRows(files["import"])
 	for _, command := range []string{"import", "export"} {
@@ -62,6 +54,19 @@ func BenchmarkTransfer(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// BenchmarkBesideBackups measures checkout at -rate on a table with a feed, alone and beside incremental backups that follow
+// each other at once.
+func BenchmarkBesideBackups(b *testing.B) {
+	cell, backups := startCell(b, 3, false), b.TempDir()
+	mustRun(b.Context(), b, cell, "table", "alter", "default", "--feed", "1h")
+	backUp := func(ctx context.Context) { mustRun(ctx, b, cell, "backup", "create", backups, "--incremental") }
+	backUp(b.Context())
+	for range 2 {
+		b.Run("checkout", func(b *testing.B) { sellBeside(b, cell, func(ctx context.Context) { <-ctx.Done() }) })
+		b.Run("checkout-beside-incremental", func(b *testing.B) { sellBeside(b, cell, func(context.Context) { backUp(b.Context()) }) })
 	}
 }
 
