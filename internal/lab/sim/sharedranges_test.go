@@ -13,10 +13,9 @@ import (
 // Two workers share a range of the home, and one is ahead when the receiver takes the span back. That range has no further
 // write, and the span is divided again as soon as the receiver has caught up. The simulation fails if any receiver logs a loss.
 func TestStoryWorkersThatShareARangeFindNoLossInASoundHome(t *testing.T) {
-	const seedWithPartitions = 3
 	settings := withManyRanges()
 	settings.cell.policy.RangesPerNode = 1
-	tellSeedsOfFleet(t, seedWithPartitions, 1, settings, func(sc *scene) {
+	tellSeedsOfFleet(t, *firstSeed, seedsToRun(8), settings, func(sc *scene) {
 		sc.shoppers.running, sc.home.unguided, sc.standby.unguided = false, true, true
 		span, writer := sc.span(), newRangeClient(sc.home, nil)
 		quarter := func(n keyspace.Position) keyspace.Position { return span.First + (span.Last-span.First)/4*n }
@@ -35,8 +34,7 @@ func TestStoryWorkersThatShareARangeFindNoLossInASoundHome(t *testing.T) {
 		}
 		home, standby := &stage{site: sc.home, meddler: newMeddler(sc.home)}, &stage{site: sc.standby, meddler: newMeddler(sc.standby)}
 		home.splitAt(home.rangeAt(span.Home.Table, span.First), quarter(2))
-		first := standby.rangeAt(span.Standby.Table, span.First)
-		standby.splitAt(first, quarter(1))
+		standby.splitAt(standby.rangeAt(span.Standby.Table, span.First), quarter(1))
 		writeFrom(span.First, 5*time.Second)
 		writeFrom(span.First, 150*ms, quarter(2))
 		writeFrom(span.First, 400*ms, quarter(1), quarter(2))
@@ -51,7 +49,7 @@ func TestStoryWorkersThatShareARangeFindNoLossInASoundHome(t *testing.T) {
 			}
 			return united && p.cmd.Table == span.Standby.Table
 		}
-		standby.lead(first, standby.besides(standby.machine(first.leader))[0])
+		standby.lead(sc.streamRange(), standby.besides(sc.receiver())[0]) // A new receiver begins by pulling the whole span.
 		sc.wait(5 * time.Second)
 		sc.must(united, "the receiver did not take the span back")
 		writeFrom(quarter(3), 2*time.Second)
