@@ -117,7 +117,7 @@ func TestAnExpiryDoesNotWaitForTheKeysThatAreNotDue(t *testing.T) {
 	}
 }
 
-func TestASplitTakesTheOtherSidesKeysOutOfTheSchedule(t *testing.T) {
+func TestAfterASplitTheSweepLeavesTheOtherSidesKeys(t *testing.T) {
 	r := newRig(t)
 	defer r.close()
 	left, want := keyspace.Bounds{Table: table, Last: 1 << 63}, 0
