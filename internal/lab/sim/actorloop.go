@@ -52,7 +52,6 @@ func newActorLoop(p *process, config *multiraft.Config) *actorLoop {
 		SavedMap:         p.machine.drive.fleetMap,
 		Headroom:         d.headroom,
 	}
-	actors.Pace.KeepBesideStandby = s.globe != nil && s.globe.settings.keepBesideStandby
 	hurry := func() { d.post(func() { d.actorHost.Hurry(nil) }) }
 	d.actorHost, d.receivers = actorhost.New(actors), actorhost.NewReceivers(actors, hurry)
 	if actors.Jobs != nil {

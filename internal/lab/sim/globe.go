@@ -51,8 +51,6 @@ type fleetSettings struct {
 	unruliness float64       // The share of commands and answers that are lost, and late.
 	drift      float64       // The most by which a monotonic clock runs fast.
 
-	keepBesideStandby bool // See directory.Pace.
-
 	logSize     int // Of a keeper's log. Zero for the default.
 	backlog     uint64
 	retryWindow time.Duration

@@ -50,9 +50,7 @@ func TestStoryWaitingWritesGoOnWhileTheirStreamStandsStill(t *testing.T) {
 
 // After a failover in a fleet of three, one stream carries all of a cell's spans, and falls behind at the peak.
 func TestStoryWaitingWritesNeedNoStreamAfterTheirKeepersCellIsFailedOver(t *testing.T) {
-	settings := plainFleet()
-	settings.keepBesideStandby = true
-	tellOfKeepers(t, settings, func(sc *scene) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
 		sc.third.each((*machine).cutPower)
 		sc.wait(time.Second)
 		sc.failOver(sc.third, anyLoss)

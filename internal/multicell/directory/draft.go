@@ -22,11 +22,6 @@ type Pace struct {
 	MoveLag time.Duration // The most lag with which a span is frozen, at first. Default 500ms.
 	Freeze  time.Duration // Before a move that has not drained is called off. Default 2s.
 	Rest    time.Duration // After a setback; it doubles, four times at most. Default 2s.
-
-	// KeepBesideStandby gives spans a keeper in their standby's cell, once a failover has taken the only third one. Writes that
-	// wait are then spared their stream's lag. It is off because it costs a third more writes to disk, and its gain has not been
-	// measured. Turn it on if a run that loses a cell at the peak shows one. See journal/6830-checkout-after-a-failover.md.
-	KeepBesideStandby bool
 }
 
 func (p Pace) withDefaults() Pace {
@@ -34,7 +29,6 @@ func (p Pace) withDefaults() Pace {
 		Backfills: cmp.Or(p.Backfills, 2), Spread: cmp.Or(p.Spread, 6),
 		Settle: cmp.Or(p.Settle, 5*time.Second), Silence: cmp.Or(p.Silence, 15*time.Second),
 		MoveLag: cmp.Or(p.MoveLag, 500*time.Millisecond), Freeze: cmp.Or(p.Freeze, 2*time.Second), Rest: cmp.Or(p.Rest, 2*time.Second),
-		KeepBesideStandby: p.KeepBesideStandby,
 	}
 }
 

@@ -131,7 +131,8 @@ func (k keeperRules) distance(s fleet.Span, cellName string) distance {
 // suitable returns the cells in which a keeper would be of use, live or not. A keeper confirms writes by itself, so it must be
 // as far from the home as a standby.
 //
-// It shares the standby's cell while that copy cannot confirm them, and as Pace.KeepBesideStandby says.
+// It shares the standby's cell while that copy cannot confirm them, and once a failover has taken the only third cell. One stream
+// then carries all of the home's spans, and writes must not wait for its lag. See journal/7000-a-lost-cell-at-the-peak.md.
 func (k keeperRules) suitable(s fleet.Span) []string {
 	table := k.tableOf(s)
 	names := k.standbys(table, s.Home.Cell)
@@ -143,7 +144,7 @@ func (k keeperRules) suitable(s fleet.Span) []string {
 		return (c.Duty == fleet.Failed || k.failingOver(name)) && !k.live(name) && k.fits(table, c)
 	}
 	isStandby := func(name string) bool { return standingByIn(name)(s) }
-	if left := slices.DeleteFunc(slices.Clone(names), lost); len(left) == 1 && isStandby(left[0]) && k.pace.KeepBesideStandby &&
+	if left := slices.DeleteFunc(slices.Clone(names), lost); len(left) == 1 && isStandby(left[0]) &&
 		slices.ContainsFunc(k.Map.Cells, func(c fleet.Cell) bool { return c.Name != s.Home.Cell && lost(c.Name) }) {
 		return left
 	}

@@ -180,7 +180,6 @@ func TestAnOldKeeperStaysUntilTheStandbyHasCaughtUp(t *testing.T) {
 
 func TestAKeeperSharesTheStandbysCellWhileTheOnlyThirdCellIsLost(t *testing.T) {
 	k := newKeptSpan(t, 3)
-	k.current.cfg.Pace.KeepBesideStandby = true
 	k.keeper.down = true
 	k.run(5 * time.Second)
 	if _, err := k.failOver(k.keeper, false); err != nil {
