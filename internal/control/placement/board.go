@@ -103,8 +103,9 @@ const meanWeight = 1 << 16
 
 // An extent sums up the ranges of one table, in all the copies of it that the cell has.
 type extent struct {
-	ranges int
-	width  float64
+	ranges  int
+	width   float64
+	sharded bool
 }
 
 // sumExtents gives the copies of a table one extent. Otherwise the splits of a surge would add weight to their own copy
@@ -116,8 +117,8 @@ func (b *board) sumExtents() {
 		bounds := b.Ranges[i].Bounds
 		sum := b.extents[bounds.Table]
 		if sum == nil {
-			sum = new(extent)
-			if table, _ := tables.TableByID(bounds.Table); table.Copy && !isSharded(table.Name) {
+			table, _ := tables.TableByID(bounds.Table)
+			if sum = (&extent{sharded: isSharded(table.Name)}); table.Copy {
 				sum = cmp.Or(byName[table.Name], sum)
 				byName[table.Name] = sum
 			}
@@ -128,10 +129,10 @@ func (b *board) sumExtents() {
 	}
 }
 
-// isSharded reports whether each copy of a table has one tag, so that its width says nothing of its load.
+// isSharded reports whether each range of a table has one tag, so that its width says nothing of its load.
 func isSharded(name string) bool {
 	_, kind, _ := inventory.SplitTableName(name)
-	return kind == inventory.Items
+	return kind == inventory.Carts
 }
 
 // weight returns how much a replica counts when nodes are evened out. Ranges that follow the load differ in width, and count
@@ -141,8 +142,8 @@ func (b *board) weight(bounds keyspace.Bounds) int {
 		return 1
 	}
 	all, ok := b.extents[bounds.Table]
-	if !ok {
-		return meanWeight // It is being laid out.
+	if !ok || all.sharded { // A table that is being laid out has no extent.
+		return meanWeight
 	}
 	return max(1, int(math.Round(meanWeight*float64(all.ranges)*widthOf(bounds)/all.width)))
 }

@@ -59,3 +59,26 @@ func TestTheSplitsOfASurgeInOneCopyMoveNoReplica(t *testing.T) {
 		t.Errorf("it ordered %+v", plan.Orders)
 	}
 }
+
+func TestShardsCountAlikeHoweverWideTheyAre(t *testing.T) {
+	v := viewOf(slices.Repeat([]int{0, 1, 2}, 2))
+	table := cell.Table{ID: fleet.FirstCopy, Name: "shop:carts", Replicas: 3, Copy: true}
+	for i := range 8 {
+		part := keyspace.Whole(table.ID).Slice(i, 64)
+		if i%2 == 0 {
+			part.Last = part.First + 1000
+		}
+		table.Parts = append(table.Parts, part)
+	}
+	ranges, err := placement.LayoutCopy(v, placement.Policy{}, table, 0, 0, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v.Tables = append(v.Tables, table)
+	for _, r := range ranges {
+		v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: r.Replicas[0].ID.Node()})
+	}
+	if plan := placement.NewPlanner(placement.Policy{}).Plan(time.Time{}, v); len(plan.Orders) > 0 || plan.NeedsIDs {
+		t.Errorf("it planned %+v", plan)
+	}
+}

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -11,6 +12,17 @@ import (
 
 // Most of the cost of a write is its share of a round of messages and syncs, and each leader runs rounds of its own. So
 // the ranges of a copyset have one leader, until that has more than loadLimit to do. See journal/3350.
+
+// A hand-over interrupts the writes that wait in its range, holds up the range's stream, and restarts any keepers that run on it.
+// See journal/7000-a-lost-cell-at-the-peak.md.
+const (
+	// negligibleShare leaves a leader its smallest ranges, which together have less than this part of its load.
+	negligibleShare = 10
+
+	// shiftMemory is how long a range that was handed over for load stays. Near a cell's capacity, loads come in bursts, and
+	// each measurement would undo the last.
+	shiftMemory = 30 * time.Second
+)
 
 // A copyset is the ranges that have the same voters.
 type copyset struct {
@@ -113,10 +125,11 @@ func (r *round) isAtRest(set *copyset) bool {
 	})
 }
 
-// couldTake reports whether a voter is well enough to be handed a range by a leader that has too much to do.
+// couldTake reports whether a voter is well enough to be handed a range by a leader that has too much to do. What a node
+// refuses is not in its load, so an overloaded one can look idle.
 func (b *board) couldTake(id cell.NodeID, rng *Range) bool {
 	n := b.node(id)
-	return (n.Health == Steady || n.HalfSteady) && n.mayLead() && rng.Settled() && !slices.Contains(rng.Lagging, id)
+	return (n.Health == Steady || n.HalfSteady) && n.mayLead() && !n.Refusing && rng.Settled() && !slices.Contains(rng.Lagging, id)
 }
 
 // addLeader relieves a copyset's busiest leader, and reports whether that has too much to do. It hands over a range if that
@@ -140,7 +153,15 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 	if busiest := led[0]; r.isWorthSplitting(busiest, set) {
 		r.orderSplit(busiest, splitPoint(busiest, total, len(set.voters)), busiest.Settled()) // A surge cannot wait for a repair.
 	}
+	rest := set.sum(from, func(rng *Range) int { return rng.RecentLoad })
 	for _, rng := range led {
+		if rest*negligibleShare < loads[from] {
+			break
+		}
+		rest -= rng.RecentLoad
+		if _, recent := r.shifted[rng.ID]; recent {
+			continue
+		}
 		var choice best[cell.NodeID]
 		for _, id := range without(set.voters, from) {
 			if r.couldTake(id, rng) {
@@ -151,6 +172,7 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 		gap := loads[from] - loads[choice.value]
 		if choice.found && !r.busy(rng) && rng.RecentLoad > 0 && 2*gap >= 3*rng.RecentLoad && 5*gap >= loads[from] {
 			r.handOver(rng, choice.value)
+			r.shifted[rng.ID] = r.now
 			loads[from] -= rng.RecentLoad
 			loads[choice.value] += rng.RecentLoad
 		}

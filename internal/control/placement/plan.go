@@ -51,8 +51,9 @@ type Planner struct {
 	moves      map[cell.RangeID]move
 	splits     map[cell.RangeID]cell.Order
 	handovers  map[cell.RangeID]handover
-	cutLinks   map[Link]time.Time        // When a move was last called off because of each.
-	shortSince map[cell.NodeID]time.Time // See noteShortages.
+	shifted    map[cell.RangeID]time.Time // See shiftMemory.
+	cutLinks   map[Link]time.Time         // When a move was last called off because of each.
+	shortSince map[cell.NodeID]time.Time  // See noteShortages.
 	spareIDs   []cell.RangeID
 
 	// See surge.go.
@@ -67,6 +68,7 @@ func NewPlanner(p Policy) *Planner {
 		moves:     map[cell.RangeID]move{},
 		splits:    map[cell.RangeID]cell.Order{},
 		handovers: map[cell.RangeID]handover{},
+		shifted:   map[cell.RangeID]time.Time{},
 		cutLinks:  map[Link]time.Time{},
 
 		capacities: Capacities{},
@@ -153,6 +155,7 @@ func (p *Planner) forget(now time.Time, v View) {
 	maps.DeleteFunc(p.moves, func(id cell.RangeID, _ move) bool { return !present[id] })
 	maps.DeleteFunc(p.splits, func(id cell.RangeID, _ cell.Order) bool { return !present[id] })
 	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
+	maps.DeleteFunc(p.shifted, func(_ cell.RangeID, at time.Time) bool { return now.Sub(at) >= shiftMemory })
 	p.surges = slices.DeleteFunc(p.surges, func(m measuredLoad) bool { return now.Sub(m.at) >= surgeMemory })
 	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, c nodeCapacity) bool { return now.Sub(c.at) >= capacityMemory })
 	maps.DeleteFunc(p.cutLinks, func(_ Link, at time.Time) bool { return now.Sub(at) >= cutLinkMemory*p.policy.DeadAfter })

@@ -159,3 +159,35 @@ func TestTheLeaderOfAHotTagLeadsNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderKeepsTheRangesWhoseLoadIsNegligible(t *testing.T) {
+	_, leaders := handOver(placement.NewPlanner(placement.Policy{}), time.Time{}, ledByOne(30_000, 30_000, 20, 20))
+	if want := []cell.NodeID{2, 1, 1, 1}; !slices.Equal(leaders, want) {
+		t.Errorf("the leaders are %v, and not %v", leaders, want)
+	}
+}
+
+func TestANodeThatRefusesClientsIsHandedNoRange(t *testing.T) {
+	v := ledByOne(30_000, 30_000)
+	v.Nodes[1].Refusing = true
+	if _, leaders := handOver(placement.NewPlanner(placement.Policy{}), time.Time{}, v); !slices.Equal(leaders, []cell.NodeID{3, 1}) {
+		t.Errorf("the leaders are %v", leaders)
+	}
+}
+
+func TestABurstDoesNotUndoAHandOver(t *testing.T) {
+	v, planner := ledByOne(15_000, 40_000, 20_000, 40_000), placement.NewPlanner(placement.Policy{})
+	v.Ranges[2].Leader, v.Ranges[3].Leader = 2, 3
+	if _, leaders := handOver(planner, time.Time{}, v); leaders[0] != 2 {
+		t.Fatalf("the leaders are %v", leaders)
+	}
+	v.Ranges[1].RecentLoad, v.Ranges[2].RecentLoad = 20_000, 40_000
+	for _, step := range []struct {
+		after  time.Duration
+		leader cell.NodeID
+	}{{3 * time.Second, 2}, {time.Minute, 1}} {
+		if _, leaders := handOver(planner, time.Time{}.Add(step.after), v); leaders[0] != step.leader {
+			t.Errorf("after %v, the leaders are %v", step.after, leaders)
+		}
+	}
+}
