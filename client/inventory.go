@@ -216,6 +216,9 @@ func (inv *Inventory) Stock(ctx context.Context, item string) (Stock, error) {
 	return Stock(stock), nil
 }
 
+// refusalCounts is how long a call that was refused for load still counts against its shard. A quick refusal would make that look idle.
+const refusalCounts = time.Second
+
 // onCart makes a call about one cart.
 func (inv *Inventory) onCart(
 	ctx context.Context, text string, call func(*inventoryDriver, inventory.CartID) (inventory.Cart, error),
@@ -230,11 +233,19 @@ func (inv *Inventory) onCart(
 	}
 	d.cart = id
 	d.cartIsNew = d.Wall().Sub(id.Born) < deadAfter
+	done := d.state.protocol.CountCall(id)
 	found, err := call(d, id)
-	if err != nil {
-		return Cart{}, d.explain(err)
+	if err == nil {
+		done()
+		return cartOf(text, found), nil
 	}
-	return cartOf(text, found), nil
+	failure := d.explain(err)
+	if failure.Code == reasonOverloaded.code {
+		time.AfterFunc(refusalCounts, done)
+	} else {
+		done()
+	}
+	return Cart{}, failure
 }
 
 func cartOf(id string, found inventory.Cart) Cart {

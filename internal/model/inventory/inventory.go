@@ -60,6 +60,7 @@ type Inventory struct {
 	shortages shortages
 	holds     recentHolds
 	leaps     leaps
+	underWay  callsUnderWay
 
 	fetchingAhead sync.Map    // Its keys are the shareIDs for which that is being done.
 	hasStock      atomic.Bool // A change of stock has succeeded outside any restore.

@@ -10,9 +10,11 @@ import (
 //
 // It avoids a shard in which many of this process's carts wait for units. Otherwise every caller would soon be waiting in the
 // first shard to run out of a flash item, and the cell's other shards would stop selling theirs.
+// Among the rest it avoids the slowest; see callsUnderWay.
 func (inv *Inventory) NewCartID(usable []Shard, born kv.Timestamp, random func() uint64) (CartID, error) {
 	if len(usable) > 1 {
 		usable = inv.fetches.leastAwaited(usable, make([]Shard, 0, MaxShardsPerCell))
+		usable = inv.underWay.withoutBusiest(usable)
 	}
 	for layout := inv.layout(); ; {
 		id := CartID{Cell: usable[0].Cell, Born: born, Random: random()}
