@@ -61,6 +61,7 @@ type Inventory struct {
 	holds     recentHolds
 	leaps     leaps
 	underWay  callsUnderWay
+	unused    unusedIDs
 
 	fetchingAhead sync.Map    // Its keys are the shareIDs for which that is being done.
 	hasStock      atomic.Bool // A change of stock has succeeded outside any restore.

@@ -18,12 +18,15 @@ func (inv *Inventory) NewCartID(usable []Shard, born kv.Timestamp, random func()
 	}
 	for layout := inv.layout(); ; {
 		id := CartID{Cell: usable[0].Cell, Born: born, Random: random()}
-		if len(usable) == layout.ShardsPerCell {
-			return id, nil
+		if len(usable) < layout.ShardsPerCell {
+			if shard, err := layout.ShardOf(id); err != nil {
+				return id, err
+			} else if !slices.Contains(usable, shard) {
+				continue
+			}
 		}
-		if shard, err := layout.ShardOf(id); err != nil || slices.Contains(usable, shard) {
-			return id, err
-		}
+		inv.unused.remember(id)
+		return id, nil
 	}
 }
 

@@ -1,6 +1,9 @@
 package inventory
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // maxRecentHoldBytes bounds each of the two generations of recentHolds. One then has about 50,000 carts of three lines.
 const maxRecentHoldBytes = 8 << 20
@@ -35,4 +38,17 @@ func (r *recentHolds) take(id CartID) []byte {
 		}
 	}
 	return nil
+}
+
+// unusedIDs has some of the ids that this process has made and has not yet written, so that an order need not look for a hold
+// first. That too is only a guess. A later id may take the place of an earlier one.
+type unusedIDs [1 << 10]atomic.Uint64
+
+func (u *unusedIDs) slot(id CartID) *atomic.Uint64 { return &u[id.Random%uint64(len(u))] }
+
+func (u *unusedIDs) remember(id CartID) { u.slot(id).Store(id.Random) }
+
+// take reports whether it had an id, and forgets it.
+func (u *unusedIDs) take(id CartID) bool {
+	return id.Random != 0 && u.slot(id).CompareAndSwap(id.Random, 0)
 }

@@ -77,13 +77,13 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 
 // guessCart saves the first attempt a read, where the cart's row is probably known.
 func (u *update) guessCart() {
-	switch row := u.inventory.holds.take(u.id); {
+	switch row, unused := u.inventory.holds.take(u.id), u.inventory.unused.take(u.id); {
 	case row != nil:
 		guess, _ := decodeCart(kv.Item{Found: true, Value: row})
 		u.old, u.guessed = &guess, true
 	case u.finishes && (!u.likelyNew || u.Wall().Sub(u.id.Born) >= newIDAge):
 		u.goesAhead = true
-	case u.finishes && (u.durable || u.waitRemote): // Even a write that fails would wait for the standby.
+	case u.finishes && (u.durable || u.waitRemote) && !unused: // Even a write that fails would wait for the standby.
 	case u.likelyNew && !u.isPostdated():
 		u.old = new(storedCart)
 	}
