@@ -197,5 +197,10 @@ func cellsOf(nodes []adminapi.NodeStatus, token string) (cells []carts.Cell) {
 			cells = append(cells, carts.Cell{Name: n.Cell, Client: client.Config{Addrs: []string{n.Addr}, Token: token}})
 		}
 	}
+	for i := range cells {
+		for _, other := range slices.Concat(cells[i+1:], cells[:i]) {
+			cells[i].OtherAddrs = append(cells[i].OtherAddrs, other.Client.Addrs[0])
+		}
+	}
 	return cells
 }

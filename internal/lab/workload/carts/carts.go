@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/client"
@@ -17,6 +18,8 @@ import (
 type Cell struct {
 	Name   string
 	Client client.Config // Its first address is in that cell.
+
+	OtherAddrs []string // Of other cells. The books can then be read while this one is lost.
 }
 
 // Config shapes a run.
@@ -117,12 +120,12 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		return nil, err
 	}
 	cfg.Progress(fmt.Sprintf("stocking the %d items that %d carts want", len(s.stock), len(s.carts)))
-	if err := s.withClients(func() error { return s.stockAndSell(ctx) }); err != nil {
+	if err := s.withClients(false, func() error { return s.stockAndSell(ctx) }); err != nil {
 		return nil, err
 	}
 	result := s.measure()
 	cfg.Progress(fmt.Sprintf("reading every cart and item back, after %d orders in %.1f s", result.All.Placed, result.Seconds))
-	err = s.withClients(func() error { return s.checkBooks(ctx, result) })
+	err = s.withClients(true, func() error { return s.checkBooks(ctx, result) })
 	if err != nil {
 		s.failf("the books could not be checked: %v", err)
 	}
@@ -131,9 +134,12 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 }
 
 // withClients gives a phase a new client for each cell, so that no background work of one phase reaches into the next.
-func (s *sale) withClients(phase func() error) error {
+func (s *sale) withClients(anyCell bool, phase func() error) error {
 	s.clients, s.inventories = nil, nil
 	for _, cell := range s.Cells {
+		if anyCell {
+			cell.Client.Addrs = slices.Concat(cell.Client.Addrs, cell.OtherAddrs)
+		}
 		c, err := client.New(cell.Client)
 		if err != nil {
 			return err

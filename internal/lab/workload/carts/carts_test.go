@@ -91,7 +91,7 @@ func TestTheBooksShowEachKindOfWrongAnswer(t *testing.T) {
 	cfg.Cells = []Cell{{Name: "east-1", Client: client.Config{Addrs: addrs}}}
 	cfg.Rate, cfg.Duration, cfg.Callers, cfg.Deadline, cfg.Seed, cfg.Flash, cfg.Holds = 40, time.Second, 4, time.Minute, 1, 0.5, 0.3
 	s, err := planSale(cfg)
-	if err := errors.Join(err, s.withClients(func() error { return s.stockAndSell(t.Context()) })); err != nil {
+	if err := errors.Join(err, s.withClients(false, func() error { return s.stockAndSell(t.Context()) })); err != nil {
 		t.Fatal(err)
 	}
 	placed := &s.carts[slices.IndexFunc(s.carts, func(c cart) bool { return c.failure == nil })]
@@ -107,7 +107,7 @@ func TestTheBooksShowEachKindOfWrongAnswer(t *testing.T) {
 		truePlaced, trueSoldOut, trueStock := *placed, *soldOut, s.stock[s.flashItem]
 		falsify()
 		result := s.measure()
-		if err := s.withClients(func() error { return s.checkBooks(t.Context(), result) }); err != nil {
+		if err := s.withClients(true, func() error { return s.checkBooks(t.Context(), result) }); err != nil {
 			t.Fatal(err)
 		}
 		if got := strings.Join(s.findings, "\n"); !strings.Contains(got, finding) || finding == "" && (got != "" || result.FlashSold != trueStock) {
