@@ -46,6 +46,7 @@ func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 		Problems:    s.problems.list(),
 	}
 	status.StandingWords = s.standingWords()
+	status.Cells[0].TablesWithoutMajority = s.tablesWithoutMajority()
 	status.Cells[0].StoppedRanges = s.problems.stoppedRanges
 	status.Cells[0].UnseenRanges = s.problems.unreported + s.problems.cutOff
 	if quorum {
@@ -149,6 +150,19 @@ func (s *inspection) canLose() int {
 		least = min(least, s.margin(r))
 	}
 	return least
+}
+
+// tablesWithoutMajority returns nil unless it can name them all.
+func (s *inspection) tablesWithoutMajority() (tables []uint32) {
+	if s.skippedUnheard > 0 {
+		return nil
+	}
+	for _, r := range s.troubled {
+		if s.margin(r) < 0 {
+			tables = append(tables, uint32(r.Bounds.Table))
+		}
+	}
+	return slices.Compact(tables)
 }
 
 // hottest lists the few ranges of users' tables that run the most commands.

@@ -66,6 +66,9 @@ type CellStatus struct {
 	// range loses its majority. It is negative once one has.
 	CanLose int `json:"can_lose"`
 
+	// TablesWithoutMajority has the cell's own IDs of the tables and copies in which a range has no majority.
+	TablesWithoutMajority []uint32 `json:"tables_without_majority,omitempty"`
+
 	// StoppedRanges counts the ranges that have no majority or no leader. It leaves out the
 	// metadata range, which holds no keys.
 	StoppedRanges int `json:"stopped_ranges,omitempty"`

@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,6 +79,21 @@ func TestRangesThatMayBeServingAreNotCalledOutOfReach(t *testing.T) {
 		c.cells["west-1"].Cells[0] = adminapi.CellStatus{Name: "west-1", Quorum: true, CanLose: -1, StoppedRanges: stopped, UnseenRanges: 2}
 		if got := c.status().Verdict; !strings.HasPrefix(got, want) {
 			t.Errorf("with 2 of %d stopped ranges unseen, the verdict is %q", stopped, got)
+		}
+	}
+}
+
+func TestANewStandbyThatHasYetToStartPutsNoKeyOutOfReach(t *testing.T) {
+	const home, incoming, unknown = 7, 8, 9
+	for _, stopped := range [][]uint32{{incoming}, {incoming, home}, {unknown}} {
+		c := healthyFleetView()
+		c.Map.Spans[0].Home = fleet.Copy{Cell: "west-1", Table: home}
+		c.Map.Spans = append(c.Map.Spans, fleet.Span{
+			Table: "orders", Home: fleet.Copy{Cell: "east-1"}, Incoming: &fleet.Follower{Copy: fleet.Copy{Cell: "west-1", Table: incoming}},
+		})
+		c.cells["west-1"].Cells[0] = adminapi.CellStatus{Name: "west-1", Quorum: true, CanLose: -1, TablesWithoutMajority: stopped}
+		if got := c.status().Verdict; strings.Contains(got, "out of reach") == slices.Equal(stopped, []uint32{incoming}) {
+			t.Errorf("with no majority in the copies %v, the verdict is %q", stopped, got)
 		}
 	}
 }

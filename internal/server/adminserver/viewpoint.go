@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -82,6 +83,25 @@ func (c *fleetView) describeSilence(name string) string {
 	return fmt.Sprintf("no node of %s answers", name)
 }
 
+// lacksOnlyFollowers reports whether all of a cell's ranges that have no majority are in copies of other cells' spans. That
+// is so for a moment whenever a new standby starts, and keeps no key out of reach.
+func (c *fleetView) lacksOnlyFollowers(cell adminapi.CellStatus) bool {
+	if len(cell.TablesWithoutMajority) == 0 {
+		return false
+	}
+	follows, homes := map[fleet.Copy]bool{}, map[fleet.Copy]bool{}
+	for _, s := range c.Map.Spans {
+		homes[fleet.Copy{Cell: s.Home.Cell, Table: s.Home.Table}] = true
+		for _, f := range s.Followers() {
+			follows[fleet.Copy{Cell: f.Cell, Table: f.Table}] = true
+		}
+	}
+	return !slices.ContainsFunc(cell.TablesWithoutMajority, func(table uint32) bool {
+		held := fleet.Copy{Cell: cell.Name, Table: keyspace.TableID(table)}
+		return homes[held] || !follows[held]
+	})
+}
+
 // verdict sums a status up, and says whose view that is if the node cannot see everything.
 func (c *fleetView) verdict(status adminapi.Status, stopped []string) string {
 	var unreached, unseen []string
@@ -92,6 +112,9 @@ func (c *fleetView) verdict(status adminapi.Status, stopped []string) string {
 			judged = append(judged, cell)
 		case c.heardByOthers(cell.Name):
 			unreached = append(unreached, cell.Name)
+		case c.lacksOnlyFollowers(cell):
+			cell.CanLose = 0
+			judged = append(judged, cell)
 		case cell.Quorum && cell.CanLose < 0 && cell.UnseenRanges > 0 && cell.UnseenRanges == cell.StoppedRanges:
 			unseen = append(unseen, cell.Name)
 		default:
