@@ -1,5 +1,7 @@
 # Checkout after a failover
 
+> **Superseded** by [7000](7000-a-lost-cell-at-the-peak.md), which measured the switch and deleted it.
+
 ## The problem
 
 At 150,000 durable carts a second, the live cells placed over 90% of their carts for 11 s after a cell's power cut, and about half once the failover had ended ([6760](6760-the-festival-at-full-rate.md)).
