@@ -21,6 +21,10 @@ const (
 
 	renewEvery      = eval.CutLife / 6
 	releasePatience = 10 * time.Second
+
+	// markPatience is how long a backup that has failed still waits for the marks on their way. One that came after the release
+	// would keep every other backup from its range until it lapsed.
+	markPatience = 5 * time.Second
 )
 
 // A cut is one backup's hold on the ranges of some parts.
@@ -157,10 +161,25 @@ func walk(ctx context.Context, f Fleet, p Part, s eval.Step, heard func(eval.Rep
 // insist repeats a step until it has a verdict, or the part turns out to have a new home.
 func insist(ctx context.Context, f Fleet, p Part, s eval.Step) (reply StepReply, err error) {
 	err = insistAt(ctx, f, p, func(ctx context.Context) error {
+		if s.Verb == eval.Mark && ctx.Err() == nil {
+			var cancel context.CancelFunc
+			ctx, cancel = outlasting(ctx, markPatience)
+			defer cancel()
+		}
 		reply, err = step(ctx, f, p, s, nil)
 		return err
 	})
 	return reply, err
+}
+
+// outlasting returns a context that ends some time after another.
+func outlasting(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		_ = sleep(later, by) // It only ends early.
+		cancel()
+	})
+	return later, func() { stop(); cancel() }
 }
 
 func insistAt(ctx context.Context, f Fleet, p Part, attempt func(context.Context) error) error {
