@@ -75,3 +75,25 @@ func TestAnImportAddsEveryItemButThoseThatCannotBeAdded(t *testing.T) {
 		t.Fatal(w.failure)
 	}
 }
+
+func TestAnImportIsSlowOnlyWhileCartsAreSold(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		const items = 3000
+		importTakes := func(name string) time.Duration {
+			var lines []inventory.Line
+			for i := range items {
+				lines = append(lines, inventory.Line{Item: fmt.Sprint(name, i), Quantity: 1})
+			}
+			d, began := st.driver(), st.now
+			d.deadline += time.Minute
+			st.requireCode("", errorIn(st.inv.ImportStock(d, lines, name)))
+			return st.now - began
+		}
+		st.stock("mug", 1)
+		st.requireCode("", st.buy(west, mugs(1)))
+		selling := importTakes("jar")
+		st.task.Sleep(time.Minute)
+		idle := importTakes("lid")
+		st.require(selling > 1500*ms && idle < 750*ms, "an import took %v after a sale, and %v with none", selling, idle)
+	})
+}
