@@ -3,8 +3,8 @@
 - Repeat: `checker/run /tmp/checks salvage-forget keeper-not-whole keeper-gap durable-twice durable-moves durable-plain carts-clocks`
 
 Only their authors had tested the changes of [6712](6712-a-shard-is-made-plain-without-its-standby.md), [6720](6720-keepers-by-default.md), [6820](6820-doubt-is-shared-and-holds-outlast-it.md)
-and [6840](6840-forget-asks-the-home.md), and mostly in the simulation. Somebody who wrote none of them played them on real processes, from the manual. The machine's load was 200 to 600, so no time here is a figure.
-**No write was lost beyond what an operator had accepted, and every dropped one was listed.** One failover was refused for no good reason.
+and [6840](6840-forget-asks-the-home.md), and mostly in the simulation. An independent test played them on real processes, from the manual. The machine's load was 200 to 600, so no time here is a figure.
+**No write was lost beyond what an operator had accepted, and every dropped one was listed.** One failover was refused for no good reason, and one salvage doubted many live keys.
 
 ## Promises and results
 
@@ -15,7 +15,7 @@ and [6840](6840-forget-asks-the-home.md), and mostly in the simulation. Somebody
 | A failover is refused if the log has a gap (P30) | The backlog overflowed with the standby, the keeper or both cut off | With both it was refused, and with either it kept every write that waited. With `--accept-unknown-loss` it was not whole, and the salvage was exact. |
 | A salvage lists lost jobs and stops, and no job that ran (P8) | A day passed after a whole failover, and after one that was not. Then a standby went back to before 24 stops and 24 submissions. | Nothing was listed in the first two. The third listed exactly the 4 lost jobs, and as `swept` the 8 that ran again. |
 | A hold never ends early | Holds of 50 s were taken in doubt, and the time then leapt 30 minutes, alone, after a cell's restart and after a failover | All 18 ended after 51 to 66 s. |
-| A default inventory loses no order and needs no operator (P29) | Two failovers in a row, in three cells and in four; a home lost during a drain of its standby, and during its own failback | No order was lost, and no shard needed a repair. One failover was refused; see below. |
+| A default inventory loses no order and needs no operator (P29) | Two failovers in a row, in three cells and in four; a home lost during a drain of its standby, during its own failback, and just after an election in the directory | No order was lost, and no shard needed a repair. One failover was wrongly refused; see below. Two were rightly refused, since a standby had just restarted. |
 | A shard that was made plain stays closed until it has its orders (P26) | Its home was lost before the standby had heard of the change, also after it was made durable again | It stayed closed, and replayed them. |
 | Deletes free a full disk, and many ranges restart ([6740](bugs/6740-deletes-that-freed-nothing.md), [6741](bugs/6741-questions-that-starved-the-metadata-range.md)) | Their own three scenes, once each | Passed. |
 | Bad input changes nothing | 16 wrong or untimely commands, with a cell dead | Each was refused with its reason, or had nothing to do. |
@@ -60,5 +60,7 @@ Both had been changed to let a failover cease to be whole.
 
 ## What remains
 
-- Most scenes ran once or twice, and none with TLS. Those of jobs, of a leap and of bad input were read by eye, and are not in the checker.
+- A home was lost 3 s into the backfill of a next standby, which had 17 later writes and so was kept. Its salvage was `uncertain`, and called 725 keys `maybe_deleted` that were all older than the backfill.
+  [6710](6710-a-next-standby-after-a-failover.md) lets such a copy speak for the keys that its backfill may have reached, which is probably the cause. It is not fixed, and has no test. No check of the checker reads that field's extras.
+- Each scene in the checker ran two or three times, five of them once with TLS. Those of jobs, of a leap and of bad input have no automatic check, and are not in the checker.
 - In the first run of `carts-clocks`, 1 of 18 orders timed out after all faults had ended. The machine was starved, but we did not show that this was the cause.
