@@ -34,6 +34,9 @@ The scene kills, pauses and cuts nodes, hangs disks, narrows links, kills backup
 | A feed from the year 1, which some languages send for "the beginning", started now. | That is Go's zero time. | The gateway maps it to 1970. |
 | A restore said that clients had written keys, listed every sold item as repaired, and counted other shared tables' keys. | It loaded the shards' own marks, and reported routine work. | It leaves those out, and lists only oversold items. |
 
+The cause of the refused backups is inferred from the log, and shown with a fake fleet. Two smaller tries on real processes did not show it without the fix.
+With the fix the same seed passed, but no kill fell within a backup. A copy of the scene that forced one was refused 63 times, and backed up 2 minutes after the kill.
+
 To raise the shard's clock to the copy's version would need no wait, but would spread one cell's wrong time. A fixed 4 s would slow every round of the archive.
 
 ## My own mistakes
