@@ -95,13 +95,14 @@ func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result
 
 // ScanAll yields every key that starts with prefix, in order, and stops after
 // an error. Each page is a read of its own, so the whole is not a snapshot.
+// Unless there is a [Limit], every page after the first is as large as it can be.
 // It fails if the table is dropped meanwhile.
 func (t *Table) ScanAll(ctx context.Context, prefix string, opts ...Option) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		t := t.Pinned()
-		var after Option
-		for {
-			page, err := t.Scan(ctx, prefix, append(slices.Clip(opts), after)...)
+		var after, limit Option
+		for ; ; limit = Limit(MaxScanLimit) { // Only the first page is small, for a caller who wants just a few keys.
+			page, err := t.Scan(ctx, prefix, slices.Concat([]Option{limit}, opts, []Option{after})...)
 			if err != nil {
 				yield(Item{}, err)
 				return
