@@ -70,13 +70,9 @@ func (e *Evaluator) keepRow(row Keyed) {
 // pageSize bounds what one Step reads, and so how long it holds up the node.
 const pageSize = 64 << 10
 
-// rowPageSize takes its place for the rows of a cut, which a restore loads in the same pages. A range's pages go one at a
-// time, and each costs over a millisecond however small it is. See journal/7071.
-const rowPageSize = bulkPageSize
-
 // MaxBackupPageSize bounds the rows that answer one Read. They come from a page of current rows and a page of kept
 // rows, and each of those may end with a row of the largest size.
-const MaxBackupPageSize = 2 * (rowPageSize + maxRowSize)
+const MaxBackupPageSize = 2 * (pageSize + maxRowSize)
 
 // passedCut returns Done if the range has a step's cut, and can take no more writes within it.
 func (e backupServer) passedCut(s Step) Verdict {
@@ -100,11 +96,11 @@ func (e backupServer) read(s Step, bounds keyspace.Bounds, report *Report) (rows
 		return nil, nil
 	}
 	// A row that is replaced between these two reads is in both, and never in neither.
-	current, next, err := gather(e.view.reader.Within(bounds, s.Key), nil, rowPageSize)
+	current, next, err := gather(e.view.reader.Within(bounds, s.Key), nil, pageSize)
 	if err != nil {
 		return nil, err
 	}
-	kept, next, err := gather(e.view.reader.Kept(bounds, s.Key), next, rowPageSize)
+	kept, next, err := gather(e.view.reader.Kept(bounds, s.Key), next, pageSize)
 	for _, row := range union(current, kept, next) {
 		if row.Version <= s.At && !row.expiredAt(meta.Time) {
 			row.Expires = shiftExpiry(row.Expires, -e.leadSeenByBoth(s.Now))

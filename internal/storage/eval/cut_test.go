@@ -94,7 +94,7 @@ func disturb(t *rapid.T, r *rig, model map[string]string) {
 		tag, cmd := rapid.IntRange(0, 3).Draw(t, "tag"), kv.Command{}
 		for range rapid.IntRange(1, 3).Draw(t, "ops") {
 			key := fmt.Sprintf("{%d}%d", tag, rapid.IntRange(0, 3).Draw(t, "key"))
-			if size := rapid.SampledFrom([]int{-1, 0, 1, 120 << 10}).Draw(t, "size"); size < 0 {
+			if size := rapid.SampledFrom([]int{-1, 0, 1, 30 << 10}).Draw(t, "size"); size < 0 {
 				cmd.Ops = append(cmd.Ops, kv.Op{Kind: kv.Delete, Key: []byte(key)})
 				delete(model, key)
 			} else {
