@@ -47,6 +47,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [111](111-stating-the-loss.md)†, [521](521-the-record-of-a-failover.md) A failover states its loss first, and records it.
 - [3632](3632-a-standing-order-to-fail-over.md)†, [6770](6770-the-standing-order-at-the-peak.md) An operator can order a failover in advance.
 - [6300](6300-the-keepers-log.md), [6310](6310-keepers-in-the-directory.md), [6720](6720-keepers-by-default.md) A keeper's log lets waiting writes outlast a standby.
+- [7000](7000-a-lost-cell-at-the-peak.md) While the only third cell is lost, that log goes beside the standby.
 - [3450](3450-a-backfill-by-the-standbys-own-leaders.md), [3451](3451-nodes-of-the-home-watch-quiet-ranges.md), [3452](3452-workers-carry-a-large-span.md) Many nodes carry a backfill or a large stream.
 - [3501](3501-the-map-as-changes.md), [3502](3502-tables-that-share-ranges.md) The fleet's map travels as changes, and small tables share ranges.
 - [580](580-one-cut-link.md), [6331](6331-round-a-cut-between-cells.md) Traffic goes round a cut link.
@@ -68,6 +69,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [3631](3631-reopening-a-shard-by-itself.md), [4341](4341-a-restarted-shard-never-opens-by-itself.md) A shard reopens by replaying its dropped carts, and never by a guess.
 - [6320](6320-durable-inventories.md) A durable inventory waits for a second cell.
 - [6800](6800-an-order-changes.md), [6801](6801-listing-and-importing.md) An archived order returns to its shard to change, and a listing gives each cart once.
+- [7011](7011-an-import-beside-checkout.md) An import of stock slows down while carts are sold.
 - [6330](6330-a-table-for-each-cell.md) A table can have a part in each cell.
 - [4040](4040-a-change-feed-in-hidden-rows.md) A change feed is hidden rows in the same log.
 
