@@ -75,11 +75,11 @@ func (s *schedule) next() kv.Timestamp {
 
 func (s *schedule) dueBy(now kv.Timestamp) bool { return len(s.groups) > 0 && s.next() <= now }
 
-// take removes the first key, and returns its place.
+// take removes the first key, and returns its place, with the time by which it was to have expired.
 func (s *schedule) take() (k Keyed) {
 	g := &s.groups[0]
 	r := codec.NewReader(g.keys[g.done:])
-	k.Position = keyspace.Position(r.Word())
+	k.Position, k.Expires = keyspace.Position(r.Word()), g.due
 	k.Key = bytes.Clone(r.Bytes()) // Or it would keep the whole group in memory.
 	if g.done = len(g.keys) - r.Len(); !r.More() {
 		s.drop(0)
