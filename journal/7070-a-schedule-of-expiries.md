@@ -37,8 +37,8 @@ Three nodes had 16 cores, and the load 16 more. Keys with a ttl of 2.5 to 7.5 s 
 | The schedule | 0.29; 0.94; 0.39 | 1.6; 9.0; 12.1 | 2.0; 11.8; 14.5 | 110; 111; 87 |
 | Before, in the second series, on a quiet host | 11.6; 8.9; 8.4 | 33.6; 23.5; 25.9 | 37.6; 27.2; 28.1 | 122; 110; 115 |
 | The walk keeps a quarter of each page, a hurried page reads 512 rows, and the list outlasts a split | 0.24; 0.28; 0.25 | 4.0; 1.7; 1.3 | 4.6; 1.9; 2.2 | 79; 88; 82 |
-THIRD
-The three changes of the fourth row were not measured apart.
+
+The three changes of the fourth row were not measured apart. A later one, by which the walk keeps its quarter only while some due keys may have no hint, is **not measured**.
 
 ## What went wrong
 
@@ -47,6 +47,8 @@ The three changes of the fourth row were not measured apart.
 - A story makes the tombstones of format 6 by writing rows that have expired, and the schedule swept them before it had copied the disks. Tombstones are now left to the walk.
 - `TestStoryWorkersThatShareARangeFindNoLossInASoundHome` no longer set its scene on its one seed. It moved a worker's range, which has not made a receiver take the span back since [6522](6522-a-failed-worker-is-replaced-alone.md), and passed only if the link happened to seem narrow. On the old code it failed on one seed of twelve.
   It now moves the receiver, and runs eight seeds. With [its bug](3880-an-unaudited-promotion-lost-receipts-and-a-false-loss.md) put back in the old code, the old story caught it on none of eight seeds, and the new on one. That is still weak.
+
+The planted bug `swept-live-key` now also trusts hints, so most seeds catch it. Before it did, 34 of 500 caught its mistake in the index.
 
 ## What remains
 
