@@ -1,5 +1,7 @@
 # The festival to scale
 
+> **Superseded** as a measurement by [7052](7052-the-festival-to-scale-with-1000-tables.md).
+
 ## The question for separate machines, written before the run
 `drill festival` passes with 15 nodes. A node with the festival's share of the load takes 6.6% of a core, so 1,026 nodes need about 68 cores, and one machine of 32 cannot hold them.
 Does a fleet of 27 cells of 38 come up from one description, does it live through the same story at 31,000 writes/s, and how many cores does it use?
