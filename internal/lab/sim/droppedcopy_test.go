@@ -141,6 +141,37 @@ func TestStoryAFailoverKeepsANextStandbyThatHadMoreThanThePromotedOne(t *testing
 	}
 }
 
+// The span has just moved, and its old home is promoted before it has copied anything back. The cut-off is then zero.
+func TestStoryANextStandbyListsNoWriteFromBeforeAMoveThatAFailoverUndid(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		l.placeAndWait("early")
+		l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("50")})
+		first, next := l.watched().Home, l.cellBesides(home, standby)
+		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Follower == first.Table }
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Home != first && l.watched().Incoming != nil }), "the span has not moved")
+		l.wait(100 * ms)
+		l.directory.each((*machine).cutPower)
+		l.wait(2 * time.Second)
+		l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Delete})
+		l.mustRun(l.watched().Home, "lost", kv.Op{Kind: kv.Put, Value: []byte("1")})
+		l.wait(time.Second)
+		l.must(l.watched().Incoming != nil && l.hasRow(l.watched().Incoming.Copy, "lost"), "the scene is not set: %+v", l.watched())
+		standby.each((*machine).cutPower)
+		l.directory.calm()
+		l.wait(5 * time.Second)
+		l.vouchFor(standby)
+		l.failOverAtAnyLoss(standby)
+		l.wait(10 * time.Second)
+		overtook := func(r fleet.RetiredCopy) bool { return r.Overtook && r.BoundaryEntries[0].At == 0 }
+		l.must(slices.ContainsFunc(l.watched().RetiredCopies, overtook), "the scene is not set: %+v", l.watched())
+		l.mustListLostAndSpent(next)
+		list := l.salvageOf(next)
+		l.must(len(list.written)+len(list.deleted)+len(list.maybeDeleted) == 2, "the salvage lists what was kept: %+v", list)
+	})
+}
+
 func TestStoryAFailoverFreesANextStandbyThatHadLess(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home

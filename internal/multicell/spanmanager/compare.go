@@ -60,7 +60,9 @@ func withoutKept(t *actor.Task, w retiredPart, rows []fleet.DroppedWrite) (_ []f
 	if w.Ahead {
 		recorded.At = kv.MaxTimestamp
 	}
-	if w.Overtook && !w.Doubted { // A failover's cut-off, unlike the home's gaps, outlives a move.
+	// A failover's cut-off, unlike the home's gaps, outlives a move. One of zero does not say which rows are from earlier epochs.
+	hasCutOff := w.Overtook && !slices.ContainsFunc(w.BoundaryEntries, func(b fleet.BoundaryEntry) bool { return b.IsUncompared(b.First) })
+	if hasCutOff && !w.Doubted {
 		return slices.DeleteFunc(rows, func(row fleet.DroppedWrite) bool { return !recorded.Drops(keyspace.PositionOf(row.Key), row.Version) }), true
 	}
 	var asked []eval.ListedKey
