@@ -23,8 +23,10 @@ const usage = `usage:
   checker bulk put|delete [flags]     write or delete many keys, off the record
   checker ids [flags] DIR             send very many own ids and repeat them, until SIGTERM; exits 1 on a violation
   checker expiries [flags] DIR        the same for very many keys that expire
+  checker renewals [flags] DIR        change ttls just as they are due, and follow the feed, until SIGTERM
   checker follow DIR                  read the changes that "ids" makes from far away, until SIGTERM
   checker orders [flags] DIR          change, list and follow orders until SIGTERM, or compare a restored inventory with them
+  checker rivals [flags] DIR          place carts as soon as their ids are made, while another client uses them, until SIGTERM
   checker check DIR                   check the record; exits 1 on a violation, and 3 if it is unsure
   checker plant DIR...                plant a fault in the records for each check, which must notice it
   checker dump DIR                    print the record, a call to a line
@@ -34,7 +36,7 @@ func main() {
 	commands := map[string]func([]string) error{
 		"record": record.Main, "note": record.NoteMain, "check": check.Main, "plant": check.PlantMain, "dump": history.DumpMain, "task": record.TaskMain,
 		"restored": record.RestoredMain, "power-cut": disk.PowerCutMain, "flip": disk.FlipMain, "serves": record.ServesMain, "bulk": record.BulkMain,
-		"ids": mass.IDsMain, "expiries": mass.ExpiriesMain, "follow": mass.FollowMain, "orders": mass.OrdersMain,
+		"ids": mass.IDsMain, "expiries": mass.ExpiriesMain, "renewals": mass.RenewalsMain, "follow": mass.FollowMain, "orders": mass.OrdersMain, "rivals": mass.RivalsMain,
 	}
 	if len(os.Args) < 3 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)

@@ -24,7 +24,7 @@ record() {
 	sleep 5
 	kill -0 $recorder || { recorder=; say "BROKEN: the recorder did not start; see $work/notes.log" >&3; exit 1; }
 }
-# mass ids|expiries|follow [FLAG...] starts a load that is too large for the record, and checks its own answers. Its log is beside the record.
+# mass ids|expiries|renewals|rivals|follow [FLAG...] starts a load that is too large for the record, and checks its own answers. Its log is beside the record.
 mass() {
 	CELLSTONE_ADDR=$(addrs) "${RECORDER:-$CHECKER}" "$@" "$work" >"$work/$1.log" 2>&1 3>&- &
 	masses[$1]=$!
@@ -33,6 +33,8 @@ declare -A masses=()
 end_mass() { [ -z "${masses[$1]:-}" ] || { kill "${masses[$1]}"; claim $2 "$3; see $1.log" wait "${masses[$1]}"; unset "masses[$1]"; }; }
 end_masses() {
 	end_mass expiries ttl "none of very many keys goes early or comes back"
+	end_mass renewals ttl "a ttl that is changed when it is due holds, and the feed has each expiry once"
+	end_mass rivals cart-once "a new cart that two clients use ends as both were told"
 	end_mass ids retry "each of very many own ids is applied once"
 	end_mass follow feed-gap "a distant consumer gets each change once, and in order"
 }
