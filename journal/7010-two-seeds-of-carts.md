@@ -30,6 +30,8 @@ The adopted home knows exactly which versions it may lack. A later home does not
 
 A failover of such a shard can still end in a needless repair.
 
+After both fixes, 154 plain seeds and 174 durable ones passed. A failover drops an acknowledged order that a caller then reads about three times in 100 seeds, so 20 seeds can well miss that.
+
 ## A restore and a slow standby
 
 On starved cores, a restore ended because closing a shard timed out. The step was in fact repeated, but each attempt waited 3 s for the standby, and all of them 20 s. So a standby that stayed 4 s behind could never be enough.

@@ -22,4 +22,22 @@ So an import cannot meet both its targets at once. In a shop that is selling, it
 
 With no sales, 200,000 items took 7.8 to 9.0 s in six runs, or 22,000 to 26,000 a second. That was on three cells of three nodes, 70 ms apart, on one machine of 32 cores.
 
-Checkout's latency beside the slower import has not been measured. The first trial gave no figures, because its catalogue was too small and its script hid the error.
+The same fleet then took 5,000 carts a second for 6 s at a time, beside imports at fixed rates. Three runs had the data on the disk, and three in memory.
+The figures are for local carts, in ms. Each run measured checkout alone twice.
+
+| Items a second | p99, on the disk | p99, in memory | p50, in all six | Change in p99, from the run's mean alone |
+| --- | --- | --- | --- | --- |
+| None | 20.0 and 14.2; 14.7 and 15.7; 17.3 and 16.7 | 14.1 and 14.3; 15.2 and 15.7; 15.9 and 15.1 | 5.7 to 10.7 | |
+| **2,000** | 15.9; 16.5; 16.5 | 15.6; 16.0; 15.3 | 9.0 to 10.3 | -7% to +10% |
+| 5,000 | 17.5; 16.7; 17.6 | 16.2; 18.6; 15.6 | 9.1 to 10.8 | +1% to +20% |
+| 21,000 | 27.1; 19.9; 18.9 | 17.4; 17.8; 19.2 | 10.4 to 11.8 | +11% to +58% |
+
+Only the lowest rate kept p99 within a tenth, and the runs alone differ by more than that. **Even there, p50 rose by 12 to 21% in five runs of six.**
+Much of the rise stays without the disk, so carts do not wait only for that. We did not trace the rest.
+
+An earlier trial gave no figures, because its catalogue was too small and its script hid the error.
+
+## What remains
+
+- An import does not notice checkout in another inventory, or in plain tables.
+- One cart a minute, or a dead cell, is enough to slow it. A million items then take over eight minutes.
