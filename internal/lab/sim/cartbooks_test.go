@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -196,8 +197,25 @@ func (s *cartSale) awaitOpenShards() {
 	if inRepair {
 		s.await("the end of a repair", func() (err error) {
 			s.inTask(func(t *actor.Task) { err = s.repairWithoutLoss(t, patience) })
+			if err != nil {
+				s.forgetIrreplaceableStandbys()
+			}
 			return err
 		})
+	}
+}
+
+// forgetIrreplaceableStandbys is what the manual says to do if a repair waits for a lost cell, and no other can stand by in its place.
+func (s *cartSale) forgetIrreplaceableStandbys() {
+	for _, span := range s.chronicle.Map.Spans {
+		if span.Standby == nil || !s.site(span.Standby.Cell).destroyed {
+			continue
+		}
+		couldStandBy := func(c fleet.Cell) bool { return c.Name != span.Home.Cell && c.Admitted() && !s.site(c.Name).destroyed }
+		if !slices.ContainsFunc(s.chronicle.Map.Cells, couldStandBy) {
+			ask[adminapi.Forgotten](s.directory, directory.MethodForget, adminapi.ForgetRequest{Cell: span.Standby.Cell, All: true})
+			return
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
@@ -35,6 +36,31 @@ func TestStoryReplicasThatHaveAllLostTheirLogsDoNotServe(t *testing.T) {
 			m.restore(kept[i])
 		}
 	})
+}
+
+// A node stores its first replica before its log has any record, so a power cut in between looks like that cleanup.
+func TestStoryANewRangeStartsThoughItsNodesLosePowerBeforeTheirFirstSync(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "first-sync-1", Symptom: `the map is behind on .* Started:false`}) {
+		return
+	}
+	for seed := *firstSeed; seed < *firstSeed+seedsToRun(tellings); seed++ {
+		outcome := play(newWorld(seed, openTrace(t)), plainSettings(7, 5), func(s *site) {
+			for _, m := range s.machines[3:] {
+				s.every(ms/20, func() bool {
+					if len(m.replicas()) == 0 {
+						return true
+					}
+					m.cutPower()
+					return false
+				})
+			}
+			s.wait(3 * time.Second)
+			s.heal()
+		})
+		if outcome.Failure != nil {
+			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
+		}
+	}
 }
 
 // A node that is short of space deletes the store that it has set aside, but only while its ranges can do without that.

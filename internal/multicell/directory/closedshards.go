@@ -58,10 +58,11 @@ func shardsThatLoseACopy(m *fleet.Map, req adminapi.ForgetRequest) []fleet.Place
 
 // checkShardCanSpare refuses a request that would delete what a shard needs. The state is empty if the shard did not answer.
 func (d *draft) checkShardCanSpare(req adminapi.ForgetRequest, s fleet.PlacedShard, state adminapi.ShardState) error {
-	// A cell that is gone for good must not stay in the fleet for a shard that no command can open.
+	// A cell that is gone for good must not stay in the fleet for a shard that no command can open. One that a repair has closed
+	// replays nothing, and the repair may be waiting for a standby in that very cell.
 	home, _ := d.Map.Cell(s.Span.Home.Cell)
 	homeIsLost := state == "" && home.Duty == fleet.Failed && s.Span.Standby == nil && !d.live(home.Name)
-	beyondReopening := homeIsLost || state == adminapi.ShardReplaying || state == adminapi.ShardNeedsRepair
+	beyondReopening := homeIsLost || state == adminapi.ShardReplaying || state == adminapi.ShardNeedsRepair || state == adminapi.ShardInRepair
 	switch {
 	case state == adminapi.ShardOpen, req.All && d.silence(req.Cell) >= liveFor && beyondReopening:
 		return nil
