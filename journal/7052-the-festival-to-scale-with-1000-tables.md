@@ -26,7 +26,7 @@ It came up in 88 s, and took 1,000 shared tables. **It idles on 29 cores and ser
 | No fault. The nodes were profiled for 10 s. | 30 s | 96 | 0 | 0.4 s | 76 ms | Right |
 | Tables are created | 75 s | 107 | 0.4% | 4.4 s | 1.1 s | Right |
 | **The story, with recorded clients** | 150 s | 110 | **Only a quarter of the rate was served** | 68 s | 115 s | The record passed. The books could not be checked. |
-| No fault, with recorded clients from 18 s on | 50 s | 112 | None for 22 s, and then 12% | 19 s | 11 s | The record passed. |
+| No fault, with recorded clients from 18 s on | 50 s | 112 | None for 22 s, and then 12% | 19 s | 11 s | Right, and the record passed. |
 | The story without them, up to the lost cell | 130 s | 101 | 0.06% | 1.6 s | 10 s | Right |
 | The lost cell, without them | 55 s | 100 | 4% | 50 s | 11 s | At most 11 orders were dropped, as a failover may. |
 
@@ -46,15 +46,15 @@ It came up in 88 s, and took 1,000 shared tables. **It idles on 29 cores and ser
 
 **The first telling failed.** The fleet collapsed 5 s in, before any fault, and recovered by itself once the load had ended. Most refusals were for lapsed leases.
 The fourth run shows that the recorder sets it off. It asks many nodes for the whole fleet's status, and calls their gateways, and each such node then dials many cells. TLS handshakes took 15% of the nodes' CPU, and the machines had less than that to spare.
-That is the storm of 4082, which is not fixed. A lease's call waits for the same processors as a handshake, and nothing bounds the handshakes.
+That is the storm of 4082, which is not fixed. A node lets the handshakes that it accepts take a third of a core, which protects nothing where 43 nodes share eight. A node with its own machine should fare better.
 
 We then told it again without the recorder, which is an easier test. Nine nodes died, and then nine more while two of another cell paused for 4 s. A machine was cut off for 20 s, and a link was capped at 5 Mbit/s for 30 s.
 No range changed its replicas, and 978,000 orders were read back with the books balanced. Four fifths of the errors were the client's own throttle, or its lack of CPU.
 
 Last, a cell and eight other nodes were killed. The failover was asked for at once, and promoted the standbys 19 s after the kill. It stated a possible loss of 18.8 s, and the orders that it dropped are about 0.04 s of that cell's.
-Six of the cell's nine ranges served again within 21 s, and the last after 50 s. Errors went on to the end of the run, so **this run does not show that the neighbors were spared.** A checkout job ran meanwhile.
+Five of the cell's nine ranges served again within 21 s, and the last after 50 s. Errors went on to the end of the run, so **this run does not show that the neighbors were spared.** A checkout job ran meanwhile.
 
 ## What remains
-- Bound a node's handshakes, or keep one connection between two nodes for all calls, and play the story with the recorder again.
+- Keep one connection between two nodes for all calls, and play the story with the recorder again.
 - Find why a table with its own spans takes 20 s and so much CPU in cells of 26. It took 2 s in the simulation of cells of 3.
 - Let the directory store several new tables in one change.
