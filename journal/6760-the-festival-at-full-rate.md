@@ -1,5 +1,7 @@
 # The festival at full rate
 
+> **Superseded** as a measurement of plain writes by [7051](7051-the-festival-once-more.md).
+
 ## The question, written before any machine was borrowed
 `scripts/festival` played three cells of 30, with TLS and streams but no delay, on 24 of one machine's 32 cores. The load had the other 8. The nodes were `46fc7872`.
 

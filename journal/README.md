@@ -98,6 +98,6 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [6400](6400-the-outside-checker-joins-the-project.md) An outside checker uses only the public interfaces.
 - [840](840-marking-known-bugs.md) An open bug has a test that is expected to fail.
 - [020](020-an-open-loop-that-checks-itself.md), [022](022-the-peers.md) The benchmark is an open loop that checks its answers, and the peers get their best shot.
-- [6760](6760-the-festival-at-full-rate.md) The festival at full rate, and what gave way.
+- [6760](6760-the-festival-at-full-rate.md), [7051](7051-the-festival-once-more.md), [7052](7052-the-festival-to-scale-with-1000-tables.md) The festival at full rate and on 1,026 nodes, and what gave way.
 - [6850](6850-a-manual-that-people-finish.md), [6880](6880-a-console-for-the-peak.md) The manual is short, and the console's script is type-checked.
 - [6900](6900-designs-that-lost-and-are-kept-in-the-history.md) Designs that lost are kept in the history.
