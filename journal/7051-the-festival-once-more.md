@@ -35,7 +35,7 @@ At 1,200,000 the fleet completed 1,054,000 writes/s, of which a fifth were relea
 At 300,000, p99 misses its target by 73 ms and lag by 0.4 s. That rate has no margin either: the next section's run refused 37,000 calls at it.
 
 ### What gives way
-- **Single leaders, long before the cores.** Nearly every error was `overloaded`, and mostly one cell refused at a time. We suppose that it is the leader of the most wanted item, which each run puts in a new place, and did not trace it.
+- **Calls are refused long before the cores are full.** Nearly every error was `overloaded`, and mostly one cell refused at a time. We suppose that it is the leader of the most wanted item, which each run puts in a new place, and did not trace it.
 - **The first minute is worse than the faults.** At 375,000, 99% of the errors came before the first fault, and none in the last 105 s. At 450,000, 44% came in the first 30 s and the rest while the machine limped. The power loss caused none there.
 - Streams recover from their lag at 450,000, and fall behind at 600,000.
 
