@@ -9,6 +9,7 @@ package adminserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -224,10 +225,25 @@ func callAt[Reply any](ctx context.Context, d *Server, timeout time.Duration, to
 	return reply, err
 }
 
+// askDirectory calls a method of the directory that changes nothing, and repeats it once if its answer was lost.
+//
+// A server calls the directory only for an operator, so it may still be connected to a leader that has since lost its
+// power. The first call then ends as soon as another leader is found, and says nothing about the directory's health.
+func askDirectory[Reply any](ctx context.Context, d *Server, timeout time.Duration, method string, body any) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := call[Reply](ctx, d, timeout, fleet.DirectoryCell, method, body)
+	failure, failed := errors.AsType[*adminapi.Error](err)
+	if failed && failure.Kind == adminapi.Unknown && failure.Code == actor.CodeUnreachable && ctx.Err() == nil {
+		return call[Reply](ctx, d, timeout, fleet.DirectoryCell, method, body)
+	}
+	return reply, err
+}
+
 // refresh asks the directory for its map.
 func (d *Server) refresh(ctx context.Context, timeout time.Duration) error {
 	base := d.lastHeard()
-	reply, err := call[directory.MapReply](ctx, d, timeout, fleet.DirectoryCell, directory.MethodMap, directory.MapRequest{Have: base.Digest})
+	reply, err := askDirectory[directory.MapReply](ctx, d, timeout, directory.MethodMap, directory.MapRequest{Have: base.Digest})
 	if err == nil {
 		_, err = d.hear(base, reply)
 	}

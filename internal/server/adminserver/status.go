@@ -145,7 +145,7 @@ func (d *Server) overview(ctx context.Context, p *patience) (directory.Overview,
 	})
 	defer probing.stop()
 	began := time.Now()
-	o, err := call[directory.Overview](ctx, d, slowPatience, fleet.DirectoryCell, directory.MethodOverview, req)
+	o, err := askDirectory[directory.Overview](ctx, d, slowPatience, directory.MethodOverview, req)
 	if err == nil {
 		o.Map, err = d.hear(base, directory.MapReply{Map: o.Map, Delta: o.Delta})
 	}
