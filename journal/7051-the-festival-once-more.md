@@ -56,13 +56,28 @@ They were played in one run of 100 s at 300,000 writes/s. Two more loads of 2,00
 We gave it 45 s to finish. It spent them on repeating writes that wait for a standby, which the new homes did not have yet, and so read nothing back. The main load's books were not checked either, since the cluster's time ran out.
 
 - It reported `no_progress`, and could not check the stated loss. So we compared the record's reads in the new epoch with the versions that the old home had acknowledged. Of 502 such versions, the 417 before their stream's cut-off were there, and the 85 after it were not. The losses above are from that sample.
-- It also reported one key as `not_linearizable` and `expired_early`. That key was written 7.4 s after its stream's cut-off, so the failover rightly dropped it. Its only later read was through Redis, whose answers name no epoch, and the check excuses a tag only once it has seen its new epoch.
+- It also reported one key as `not_linearizable` and `expired_early`. **That is a false alarm,** as an independent test of the record found:
+  - The key was written once, with a ttl of an hour. The old home acknowledged that in 31 ms, without waiting for its standby, 7.4 s after the stream's cut-off and 1.9 s before its own last answer. So P8 lets the failover drop it.
+  - A read found no key 4.8 s after the failover had ended. It was the tag's only answer since the power cut, and came through Redis, whose answers name no epoch.
+  - The check leaves out a tag that a failover may have set back, but only once an answer shows the tag's new epoch. The closing read of every tag gives that answer, and none was made. With one such read added to a copy of the record, both findings went and `no_progress` stayed.
+
+The check is unchanged. This false alarm needs a tag that was not read back, which fails the record anyway. The run is still no pass, since 5,273 findings of `no_progress` remain and the stated loss was not checked in full.
 
 ### The failover was refused for 18 s
-The recorder asks another node each second. Fourteen in a row answered `no_directory`, each within 0.35 s, and the fifteenth carried the failover out in 5.2 s. **The directory had a leader throughout,** in a live region: it had left the capped one 8 s before the power cut.
-So a node's first call after such a change seems to fail, perhaps on a stale route. We did not find the cause. `cell failover` and the standing order were not used, and the command repeats such a refusal.
+The recorder asks another node each second. Fourteen in a row answered `no_directory`, each in 0.24 to 0.35 s, and the fifteenth carried the failover out in 5.2 s. **The directory had a leader throughout,** in a live region: it had left the capped one 8 s before the power cut.
+
+A node's admin server has its own routes and connections, and uses them only for an operator. The recorder had last asked each of these nodes for status 3 to 17 s before the leader moved, so they were still connected to the old one. A machine that loses its power closes no connection.
+
+1. Before a failover, the server reads the directory's map, to see that it answers. It sent that read to the dead node.
+2. The range client noticed the silence and found the new leader. It never repeats a call that may have run, so it ended the read as `interrupted`.
+3. The server took any failure of that read for `no_directory`, although most of its 3 s were left.
+
+So each node refused only once, and the recorder made 18 s of that by asking a new one each time. The logs do not show why the fifteenth was spared.
+`cell failover` repeats such a refusal after 0.2 s, and a standing order runs in the directory itself. Neither was used here. But a caller of the admin API met the refusal, and a node's first status wrongly said that the directory did not answer.
+
+The simulation has no admin server or range client, so no story can show this. A test of the two in simulated time does: with regions 80 ms apart, it got the same refusal after 0.30 s.
+**The server now repeats those two reads once** if the answer was lost, within the same time limit. It still never repeats a change. The fix has not run on separate machines.
 
 ## What remains
 - Trace the refusals of a run's first minute. Without them, 375,000 would probably be held.
-- Find why those nodes did not reach the directory.
-- Play the three failures again with a recorder that has minutes to finish, and have it report an unread tag only as unread.
+- Play the three failures again with a recorder that has minutes to finish.
