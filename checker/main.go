@@ -9,7 +9,6 @@ import (
 	"github.com/cellstone/checker/internal/check"
 	"github.com/cellstone/checker/internal/disk"
 	"github.com/cellstone/checker/internal/history"
-	"github.com/cellstone/checker/internal/mass"
 	"github.com/cellstone/checker/internal/record"
 )
 
@@ -32,12 +31,12 @@ const usage = `usage:
   checker dump DIR                    print the record, a call to a line
   checker task ADDR [DURATION]        what the recorded jobs run`
 
+var commands = map[string]func([]string) error{
+	"record": record.Main, "note": record.NoteMain, "check": check.Main, "plant": check.PlantMain, "dump": history.DumpMain, "task": record.TaskMain,
+	"restored": record.RestoredMain, "power-cut": disk.PowerCutMain, "flip": disk.FlipMain, "serves": record.ServesMain, "bulk": record.BulkMain,
+}
+
 func main() {
-	commands := map[string]func([]string) error{
-		"record": record.Main, "note": record.NoteMain, "check": check.Main, "plant": check.PlantMain, "dump": history.DumpMain, "task": record.TaskMain,
-		"restored": record.RestoredMain, "power-cut": disk.PowerCutMain, "flip": disk.FlipMain, "serves": record.ServesMain, "bulk": record.BulkMain,
-		"ids": mass.IDsMain, "expiries": mass.ExpiriesMain, "renewals": mass.RenewalsMain, "follow": mass.FollowMain, "orders": mass.OrdersMain, "rivals": mass.RivalsMain,
-	}
 	if len(os.Args) < 3 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
