@@ -21,6 +21,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [510](510-one-bound-on-an-entry.md), [511](511-limits-for-the-whole-node.md) Every entry and every queue has a bound.
 - [3300](3300-paced-rounds.md)†, [6511](6511-pacing-by-need.md) A busy node paces its rounds of replication.
 - [3350](3350-one-range-and-one-leader-for-each-copyset.md), [3351](3351-copying-a-large-range-in-pieces.md) There are few, large ranges, which are copied in pieces.
+- [7070](7070-a-schedule-of-expiries.md) A leader lists the keys that expire soon.
 - [6870](6870-rows-in-a-flat-table.md) Rows stay in Pebble, because a flat table saved too little.
 - [610](610-a-client-for-blocking-callers.md) The Go client has a queue for each range.
 - [270](270-admission.md), [271](271-keeping-the-neighbors.md), [6871](6871-the-stall-at-200000-writes.md) Load is refused by delay, a cell's own traffic comes first, and spare cores go on reading ahead.
@@ -99,5 +100,6 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [840](840-marking-known-bugs.md) An open bug has a test that is expected to fail.
 - [020](020-an-open-loop-that-checks-itself.md), [022](022-the-peers.md) The benchmark is an open loop that checks its answers, and the peers get their best shot.
 - [6760](6760-the-festival-at-full-rate.md), [7051](7051-the-festival-once-more.md), [7052](7052-the-festival-to-scale-with-1000-tables.md) The festival at full rate and on 1,026 nodes, and what gave way.
+- [7060](7060-the-figures-of-this-release.md), [7071](7071-whole-tables-at-two-sizes.md) This release's figures, beside their targets.
 - [6850](6850-a-manual-that-people-finish.md), [6880](6880-a-console-for-the-peak.md) The manual is short, and the console's script is type-checked.
 - [6900](6900-designs-that-lost-and-are-kept-in-the-history.md) Designs that lost are kept in the history.
