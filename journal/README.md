@@ -96,7 +96,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [050](050-a-seeded-simulation.md), [140](140-simulating-a-fleet.md) The real code runs in a seeded simulation.
 - [060](060-a-record-that-can-be-checked.md), [150](150-checking-a-store-that-may-lose-writes.md) Drills record what clients saw, and check it.
 - [3093](3093-a-model-of-restarts-and-restores.md), [5400](5400-random-steps-of-recovery.md) A model and a random search try sequences of recovery.
-- [6400](6400-the-outside-checker-joins-the-project.md) An outside checker uses only the public interfaces.
+- [6400](6400-the-outside-checker-joins-the-project.md), [7120](7120-the-last-checks-of-this-release.md) An outside checker uses only the public interfaces.
 - [840](840-marking-known-bugs.md) An open bug has a test that is expected to fail.
 - [020](020-an-open-loop-that-checks-itself.md), [022](022-the-peers.md) The benchmark is an open loop that checks its answers, and the peers get their best shot.
 - [6760](6760-the-festival-at-full-rate.md), [7051](7051-the-festival-once-more.md), [7052](7052-the-festival-to-scale-with-1000-tables.md) The festival at full rate and on 1,026 nodes, and what gave way.

@@ -40,3 +40,5 @@ A span moves, and its old home is promoted before it has copied anything back. T
 A row counts as kept only if the home still has that very version. A story overwrites one, and the salvage lists it.
 
 We tried no fix. The salvage needs the last version that the promoted copy had from the earlier epoch, and neither the cut-off nor the home's gaps record that. To leave out every key that the home has rewritten would hide dropped writes of busy keys.
+
+The attempt with the exact place is commit `9ebac2aa`, which is in the history but not in the tree.
