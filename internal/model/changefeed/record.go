@@ -67,7 +67,7 @@ func visitBlock(encoded []byte, visit func(*Change)) error {
 type record struct {
 	previous, stamp Stamp             // The records of one entry have the same stamp.
 	last            keyspace.Position // The last that the log covered then.
-	time            kv.Timestamp      // The range's, by which the record ages.
+	time            kv.Timestamp      // The latest that the range's could have been. The record ages from it.
 	end             uint64            // head.written, with this record.
 	block           []byte
 }

@@ -78,7 +78,7 @@ func (e *Evaluator) closeFeed() {
 func (e *Evaluator) saveFeed() {
 	if e.feedLogs != nil && e.feedLogs.Unsaved() {
 		e.size, e.feedReserved = e.size-e.feedReserved, 0
-		e.feedLogs.Save(e.batch.Meta.Clock, e.batch.Meta.Time)
+		e.feedLogs.Save(e.batch.Meta.Clock, e.latest()) // So that a record is not trimmed early once a doubt is settled.
 	}
 }
 

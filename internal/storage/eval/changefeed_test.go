@@ -179,6 +179,26 @@ func TestACursorIsTooOldOnlyIfItHasMissedAChange(t *testing.T) {
 	r.mustFail(changefeed.ErrTooOld)
 }
 
+func TestAChangeMadeWhileTheTimeIsInDoubtIsKeptForItsWholeRetention(t *testing.T) {
+	for name, doubt := range map[string]func(*feedRig){
+		"a step":  func(r *feedRig) { r.now.Doubt = day },
+		"a start": func(r *feedRig) { r.now.Unconfirmed = true; r.restart(day) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newFeedRig(t)
+			trueTime := r.now.Wall.Add(day)
+			doubt(r)
+			r.write("k", "1")
+			r.now.Wall, r.now.Doubt, r.now.Unconfirmed = trueTime, 0, false
+			r.sweepAfter(58 * time.Second)
+			r.mustGet("k=1")
+			if r.sweepAfter(time.Minute); r.hiddenRows() != 1 {
+				t.Errorf("%d rows of the feed are left, want only its head", r.hiddenRows())
+			}
+		})
+	}
+}
+
 func TestAFeedGivesUpItsSpaceWhenTheDisksAreFull(t *testing.T) {
 	r := newFeedRig(t)
 	for range 12 {
