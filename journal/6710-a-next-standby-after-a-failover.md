@@ -1,6 +1,6 @@
 # A next standby after a failover
 
-- Tests: the last three stories of `droppedcopy_test.go` in `internal/lab/sim`
+- Tests: the stories of a failover in `droppedcopy_test.go` in `internal/lab/sim`
 
 ## The problem
 

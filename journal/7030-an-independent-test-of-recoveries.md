@@ -61,6 +61,6 @@ Both had been changed to let a failover cease to be whole.
 ## What remains
 
 - A home was lost 3 s into the backfill of a next standby, which had 17 later writes and so was kept. Its salvage was `uncertain`, and called 725 keys `maybe_deleted` that were all older than the backfill.
-  [6710](6710-a-next-standby-after-a-failover.md) lets such a copy speak for the keys that its backfill may have reached, which is probably the cause. It is not fixed, and has no test. No check of the checker reads that field's extras.
+  [6710](6710-a-next-standby-after-a-failover.md) lets such a copy speak for the keys that its backfill may have reached, which [a story has since shown to be enough](bugs/7100-the-salvage-of-an-unfinished-copy.md). It is not fixed. No check of the checker reads that field's extras.
 - Each scene in the checker ran two or three times, five of them once with TLS. Those of jobs, of a leap and of bad input have no automatic check, and are not in the checker.
 - In the first run of `carts-clocks`, 1 of 18 orders timed out after all faults had ended. The machine was starved, but we did not show that this was the cause.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -141,34 +144,116 @@ func TestStoryAFailoverKeepsANextStandbyThatHadMoreThanThePromotedOne(t *testing
 	}
 }
 
-// The span has just moved, and its old home is promoted before it has copied anything back. The cut-off is then zero.
+// failOverInMidBackfill loses the home while the watched range of its next standby has one page, or none. That copy alone has
+// the order "lost", and two deletes that are ahead of its backfill: of "spent", which it never had, and of "taken", which its
+// stream had brought. It returns that copy's cell.
+func (l *orderLog) failOverInMidBackfill(home, standby *site, hasPage bool) (next *site) {
+	l.victim = home
+	for i := range 60 {
+		l.mustRun(l.watched().Home, fmt.Sprintf("item-%02d", i), kv.Op{Kind: kv.Put, Value: make([]byte, 400)})
+	}
+	l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("50")})
+	l.routes.detained = func(p *rangeCall) bool {
+		pull := pullIn(&p.cmd)
+		return pull != nil && pull.Page != nil && (!hasPage || pull.Page.Start.Place != "")
+	}
+	l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+	l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming != nil }), "the span has no next standby")
+	incoming := l.watched().Incoming.Copy
+	l.wait(3 * time.Second)
+	l.mustRun(l.watched().Home, "taken", kv.Op{Kind: kv.Put, Value: []byte("50")})
+	l.wait(time.Second)
+	l.must(l.hasRow(incoming, "taken") && l.hasRow(incoming, "item-00") == hasPage && !l.hasRow(incoming, "item-59"), "the backfill is not under way")
+	l.routes.cut(l.routes.bothWays(home, standby))
+	l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Delete})
+	l.mustRun(l.watched().Home, "taken", kv.Op{Kind: kv.Delete})
+	l.mustRun(l.watched().Home, "lost", kv.Op{Kind: kv.Put, Value: []byte("1")})
+	l.wait(time.Second)
+	l.must(l.hasRow(incoming, "lost"), "the scene is not set: %+v", l.watched())
+	home.each((*machine).cutPower)
+	l.failOverAtAnyLoss(home)
+	l.routes.detained = nil
+	l.wait(10 * time.Second)
+	return l.site(incoming.Cell)
+}
+
+func TestStoryANextStandbyListsTheDeletesThatWereAheadOfItsBackfill(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		next := l.failOverInMidBackfill(home, standby, true)
+		l.mustListLostAndSpent(next)
+		list := l.salvageOf(next)
+		l.must(slices.Contains(slices.Concat(list.deleted, list.maybeDeleted), "taken"), "the salvage lists %+v", list)
+	})
+}
+
+func TestStoryANextStandbyDoubtsNoKeyThatItsBackfillHadYetToCopy(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7100", Symptom: `the salvage doubts live keys: .*item-59`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		list := l.salvageOf(l.failOverInMidBackfill(home, standby, true))
+		isLive := func(name string) bool { return strings.HasPrefix(name, "item-") }
+		l.must(!slices.ContainsFunc(list.maybeDeleted, isLive), "the salvage doubts live keys: %v", list.maybeDeleted)
+	})
+}
+
+func TestStoryANextStandbyListsADeleteInARangeThatItsBackfillHadNotBegun(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7100", Symptom: `the salvage leaves out a delete: \{written:\[lost\]`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		list := l.salvageOf(l.failOverInMidBackfill(home, standby, false))
+		l.must(slices.Contains(slices.Concat(list.deleted, list.maybeDeleted), "taken"), "the salvage leaves out a delete: %+v", list)
+	})
+}
+
+// undoMoveByFailover moves the watched span, and promotes its old home before that has copied anything back. The cut-off is
+// then zero. It returns the cell of the next standby, which alone has the order "lost" and the delete of "spent".
+func (l *orderLog) undoMoveByFailover(home, standby *site) *site {
+	l.victim = standby
+	l.placeAndWait("early")
+	l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("50")})
+	first, next := l.watched().Home, l.cellBesides(home, standby)
+	l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Follower == first.Table }
+	l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+	l.must(l.until(fleetPatience, func() bool { return l.watched().Home != first && l.watched().Incoming != nil }), "the span has not moved")
+	l.wait(100 * ms)
+	l.directory.each((*machine).cutPower)
+	l.wait(2 * time.Second)
+	l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Delete})
+	l.mustRun(l.watched().Home, "lost", kv.Op{Kind: kv.Put, Value: []byte("1")})
+	l.wait(time.Second)
+	l.must(l.watched().Incoming != nil && l.hasRow(l.watched().Incoming.Copy, "lost"), "the scene is not set: %+v", l.watched())
+	standby.each((*machine).cutPower)
+	l.directory.calm()
+	l.wait(5 * time.Second)
+	l.vouchFor(standby)
+	l.failOverAtAnyLoss(standby)
+	l.wait(10 * time.Second)
+	overtook := func(r fleet.RetiredCopy) bool { return r.Overtook && r.BoundaryEntries[0].At == 0 }
+	l.must(slices.ContainsFunc(l.watched().RetiredCopies, overtook), "the scene is not set: %+v", l.watched())
+	return next
+}
+
 func TestStoryANextStandbyListsNoWriteFromBeforeAMoveThatAFailoverUndid(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
-		l.victim = standby
-		l.placeAndWait("early")
-		l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Put, Value: []byte("50")})
-		first, next := l.watched().Home, l.cellBesides(home, standby)
-		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Follower == first.Table }
-		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
-		l.must(l.until(fleetPatience, func() bool { return l.watched().Home != first && l.watched().Incoming != nil }), "the span has not moved")
-		l.wait(100 * ms)
-		l.directory.each((*machine).cutPower)
-		l.wait(2 * time.Second)
-		l.mustRun(l.watched().Home, "spent", kv.Op{Kind: kv.Delete})
-		l.mustRun(l.watched().Home, "lost", kv.Op{Kind: kv.Put, Value: []byte("1")})
-		l.wait(time.Second)
-		l.must(l.watched().Incoming != nil && l.hasRow(l.watched().Incoming.Copy, "lost"), "the scene is not set: %+v", l.watched())
-		standby.each((*machine).cutPower)
-		l.directory.calm()
-		l.wait(5 * time.Second)
-		l.vouchFor(standby)
-		l.failOverAtAnyLoss(standby)
-		l.wait(10 * time.Second)
-		overtook := func(r fleet.RetiredCopy) bool { return r.Overtook && r.BoundaryEntries[0].At == 0 }
-		l.must(slices.ContainsFunc(l.watched().RetiredCopies, overtook), "the scene is not set: %+v", l.watched())
+		next := l.undoMoveByFailover(home, standby)
 		l.mustListLostAndSpent(next)
 		list := l.salvageOf(next)
 		l.must(len(list.written)+len(list.deleted)+len(list.maybeDeleted) == 2, "the salvage lists what was kept: %+v", list)
+	})
+}
+
+func TestStoryANextStandbyListsNoWriteFromBeforeAnUndoneMoveThatHasBeenOverwritten(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7101", Symptom: `the salvage lists a write that was kept: .*early`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		next := l.undoMoveByFailover(home, standby)
+		l.mustRun(l.watched().Home, "early", kv.Op{Kind: kv.Put, Value: []byte("again")})
+		l.mustListLostAndSpent(next)
+		list := l.salvageOf(next)
+		l.must(!slices.Contains(list.written, "early"), "the salvage lists a write that was kept: %v", list.written)
 	})
 }
 
