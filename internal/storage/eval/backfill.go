@@ -44,8 +44,8 @@ func (c Cursor) Within(bounds keyspace.Bounds) Cursor {
 	return c
 }
 
-func (c Cursor) mayHaveReached(p keyspace.Position) bool {
-	return c.Done || p < c.From || c.Place != "" && p <= c.Last
+func (c Cursor) hasPassed(r Reader, p keyspace.Position, key []byte) bool {
+	return c.Done || p < c.From || c.Place != "" && p <= c.Last && r.Precedes(p, key, []byte(c.Place))
 }
 
 func appendCursor(b []byte, c Cursor) []byte {

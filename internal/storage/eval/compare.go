@@ -133,7 +133,7 @@ func (e salvager) findKeys(f FindKeys) (KeyList, error) {
 		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > max(span.Through, span.LastWrite) && !f.AnyVersion && !k.Carried {
 			continue
 		}
-		if f.Backfill && !span.Backfill.mayHaveReached(k.Position) {
+		if f.Backfill && !span.Backfill.hasPassed(e.view.reader, k.Position, k.Key) {
 			continue
 		}
 		k.Doubtful = k.Doubtful || k.Version > span.Through
