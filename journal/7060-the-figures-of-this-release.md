@@ -69,6 +69,10 @@ All four drills passed their checks. The other rows' single results are on [the 
 ## What surprised us, and was not traced
 - **A write at 60,000 a second costs more than the page said:** 25,000 per core-second, where [6100](6100-one-product-again.md#what-it-costs) had 32,000 to 37,000 and a p99 of 12 to 15 ms. [Shorter ticks](6511-pacing-by-need.md) would do that, and so would five times the items and three times the length. The two commits did not take turns.
 - **Short runs flatter.** Dated ids had a p99 of 32 ms at 250,000 for 25 s, and 90 ms at 150,000 for 60 s, when one write took 1.4 s. The host was quiet.
-- **One run of pauses failed 1.6 million calls although little was withheld on average.** We kept no logs, so we cannot say whether the host or the cell was the cause.
+- **One run of pauses failed 1.6 million calls although little was withheld on average.** We kept no logs, so we cannot say whether the host, the load's client or the cell was the cause.
+  - The drill counts each call whose first attempt failed, even if a retry succeeded. Its callers block, and retry after a fixed pause. We do not know how many of these calls failed for good.
+  - We tried to repeat it with `--only pause --rounds 6`, three times each on `c88ff560` and `9643311f`. **That gave no count of errors:** we allowed 90 s a run, six rounds need longer, and an interrupted drill writes no report and gives no verdict. Our search of the nodes' logs printed no warning, but we had not tested that search.
+  - Each run finished four rounds. One round, on `c88ff560`, took 28 s where the others took about 17. We do not know why.
+  - In averages of 3 s over the first 78 s of each run, the host withheld at most 1% of all cores. The load used at most 5 cores, and everything else at most 4, where the nodes had 12.
 - gRPC and JSON cost more than the 228 to 275 µs of [4470](4470-the-targets-for-a-writes-cost.md). Those runs had four cores, and these had all 32.
 - A durable cart's p99 was 352 ms in a run with nothing withheld.
