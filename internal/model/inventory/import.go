@@ -6,17 +6,13 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-const (
-	// An import has so many items on their way, which reaches its rate while a write waits for up to 130 ms.
-	importWidth = 4096
-	importRate  = 30_000 // Items a second.
-)
+// An import has so many items on their way, which reaches idleImportRate while a write waits for up to 130 ms.
+const importWidth = 4096
 
 // CheckDelivery finds what is wrong with one line of an import.
 func CheckDelivery(line Line) error {
@@ -81,12 +77,10 @@ func (c call) claimImport(requestID string, claim []byte) (first []byte, _ error
 func (c call) addAll(lines []Line, requestID string) error {
 	var taken, done atomic.Int64
 	var failed atomic.Bool
-	began := c.Now()
+	pace := c.newImportPace()
 	err := c.each(min(len(lines), importWidth), func(c call, _ int) error {
 		for i := taken.Add(1) - 1; i < int64(len(lines)) && !failed.Load(); i = taken.Add(1) - 1 {
-			if early := began + time.Duration(i)*time.Second/importRate - c.Now(); early > 0 {
-				c.Wait(nil, early)
-			}
+			pace.awaitTurn(c)
 			r := restock{call: c, item: lines[i].Item, by: lines[i].Quantity, request: requestKey(lines[i].Item, requestID)}
 			if err := c.patiently(r.attempt); err != nil {
 				failed.Store(true)
