@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +63,8 @@ func (c call) importRate() time.Duration {
 		return nil
 	})
 	if selling.Load() {
-		return sellingImportRate
+		n, _ := strconv.Atoi(os.Getenv("IMPORT_RATE"))
+		return time.Duration(n)
 	}
 	return idleImportRate
 }
