@@ -18,8 +18,11 @@ const (
 	// Oldest is the protocol that this build writes until a later one is activated.
 	Oldest Protocol = 14
 
+	// Protocol15 gates the formats that were added after a70e083e.
+	Protocol15 Protocol = 15
+
 	// Newest is the latest protocol that this build knows.
-	Newest Protocol = 14
+	Newest Protocol = 15
 )
 
 // A Stage is how far a node has come in the fleet's upgrades. Both numbers only rise.
