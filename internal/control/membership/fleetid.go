@@ -46,11 +46,12 @@ func (m *Member) FleetID() string { return cmp.Or(valueOf(&m.fleet.bound), m.fle
 
 func (m *Member) fleetInMaps() string { return cmp.Or(fleetOf(m.Map()), valueOf(&m.fleet.mapped)) }
 
-// NoteFleetMap takes the fleet's ID, and the cell's last trust, from a map that this node's cell has stored. It never
-// blocks.
+// NoteFleetMap takes the fleet's ID and protocol, and the cell's last trust, from a map that this node's cell has stored.
+// It never blocks.
 func (m *Member) NoteFleetMap(fleetMap *fleet.Map) {
 	if fleetMap != nil && fleetMap.Fleet != "" {
 		m.fleet.mapped.CompareAndSwap(nil, new(fleetMap.Fleet))
+		m.noteFleetProtocol(fleetMap.Protocol)
 	}
 	if c, ok := fleetMap.Cell(m.cfg.Cell); ok && m.Map() != nil && c.CellID == m.Map().CellID {
 		m.noteTrustEpoch(c.TrustEpoch)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -209,6 +210,11 @@ func (m *Member) become(n cell.Node, found *cell.Map, founder bool) error {
 	}
 	if err := m.folder.saveIdentity(m.identity); err != nil {
 		return err
+	}
+	if founder && !found.InFleet { // A cell that stands alone is a new fleet. Any other takes its fleet's protocol.
+		if err := m.Advance(release.Stage{Active: release.Newest}); err != nil {
+			return err
+		}
 	}
 	return m.start(n, found)
 }

@@ -207,7 +207,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 
 		fleetMapUnsaved: newSignal(),
 		unconfirmed:     newSignal(),
-		stage:           stageKeeper{callers: map[*caller]bool{}},
+		stage:           stageKeeper{callers: map[*caller]bool{}, isMapped: newSignal()},
 		trusts:          trustWatch{doubt: newSignal(), verdict: make(chan error, 1)},
 	}
 	m.processes.init()
@@ -288,6 +288,7 @@ func (m *Member) takePart(life context.Context) error {
 	group.Go(func() error { return m.keepMapSaved(ctx) })
 	group.Go(func() error { return m.keepMapConfirmed(ctx) })
 	group.Go(func() error { return m.keepFleetMapSaved(ctx) })
+	group.Go(func() error { return m.followFleetProtocol(ctx) })
 	group.Go(func() error { return m.keepProcessesSaved(ctx) })
 	group.Go(func() error { return m.watchForTrusts(ctx) })
 	group.Go(func() error { return m.settleFleet(ctx) })

@@ -1,20 +1,25 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cellstone/cellstone/internal/model/release"
 )
 
-// stageFile holds the node's release.Stage. A folder has none until its first rolling upgrade is finalized.
+// stageFile holds the node's release.Stage. A folder has none while its fleet is at release.Oldest.
 const stageFile = "upgrade.json"
 
 // A stageKeeper orders the changes to the node's stage, and knows which connections each must close.
 type stageKeeper struct {
 	saving sync.Mutex
+
+	mapped   atomic.Int64 // The release.Protocol that the fleet's map names.
+	isMapped signal       // Asks for the node to be brought up to it.
 
 	mu      sync.Mutex
 	callers map[*caller]bool
@@ -67,6 +72,26 @@ func (m *Member) Advance(heard release.Stage) error {
 	release.Advance(next.Stage)
 	m.log.Info("advanced in an upgrade", "fenced", next.Fenced, "active", next.Active)
 	m.report.raise()
+	return nil
+}
+
+// noteFleetProtocol takes the protocol that the fleet's map names as active. It never blocks.
+func (m *Member) noteFleetProtocol(active release.Protocol) {
+	if active > release.Own().Active {
+		m.stage.mapped.Store(int64(active))
+		m.stage.isMapped.raise()
+	}
+}
+
+// followFleetProtocol advances this node to what noteFleetProtocol was given.
+func (m *Member) followFleetProtocol(ctx context.Context) error {
+	for m.stage.isMapped.wait(ctx) {
+		if err := m.Advance(release.Stage{Active: release.Protocol(m.stage.mapped.Load())}); err != nil {
+			m.log.Warn("this node still writes the old formats", "error", err)
+			m.stage.isMapped.raise()
+			sleep(ctx, m.cfg.Policy.ReportInterval)
+		}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,7 +9,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"github.com/cellstone/cellstone/internal/model/release"
 )
+
+var protocol = flag.Int("protocol", int(release.Newest), "the protocol that the nodes write; an older one stands for an upgrade that is not finalized")
 
 // TestMain runs the tests without the race detector, even if it was asked for.
 // It has nothing to find on one goroutine, and with Pebble's checks that come
@@ -17,6 +22,8 @@ func TestMain(m *testing.M) {
 	if buildSetting("-race") != "true" {
 		debug.SetGCPercent(400) // A run makes much garbage and keeps little.
 		limitMemory()
+		flag.Parse()
+		release.Advance(release.Stage{Active: release.Protocol(*protocol)})
 		m.Run()
 	} else if err := runPlainBuild(); err != nil {
 		fmt.Println("without the race detector:", err)

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // A Digest tells two maps apart without sending either. It is the sum of the hashes of the records, so a change of a few
@@ -36,9 +38,11 @@ type header struct {
 	Heard []string `json:"heard,omitempty"`
 
 	Restores Restores `json:"restores,omitzero"`
+
+	Protocol release.Protocol `json:"protocol,omitempty"`
 }
 
-func (m *Map) header() header { return header{m.Fleet, m.Era, m.Heard, m.Restores} }
+func (m *Map) header() header { return header{m.Fleet, m.Era, m.Heard, m.Restores, m.Protocol} }
 
 // Changes turn one particular map into another. They mean nothing for any other map.
 type Changes struct {
@@ -88,7 +92,7 @@ func (m *Map) With(c Changes) (*Map, error) {
 		return nil, errOtherBase
 	}
 	return &Map{
-		Fleet: c.Fleet, Era: c.Era, Heard: c.Heard, Restores: c.Restores,
+		Fleet: c.Fleet, Era: c.Era, Heard: c.Heard, Restores: c.Restores, Protocol: c.Protocol,
 		Cells: c.Cells.apply(m.Cells), Tables: c.Tables.apply(m.Tables),
 		Spans: c.Spans.apply(m.Spans), Failovers: c.Failovers.apply(m.Failovers),
 		SharedTables: c.SharedTables.apply(m.SharedTables), Drops: c.Drops.apply(m.Drops),

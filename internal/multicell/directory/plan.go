@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // plan makes every change that the directory makes unasked. What is under way
@@ -11,6 +12,9 @@ import (
 func (d *draft) plan() {
 	if !d.informed() {
 		return
+	}
+	if d.hasBegun() {
+		d.recordProtocol(release.Own().Active)
 	}
 	d.allCellsInOrder = d.cellsAreInOrder()
 	defer func() { d.allCellsInOrder = false }()

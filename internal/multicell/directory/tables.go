@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -71,6 +72,9 @@ func (d *draft) ensureTable(table fleet.Table) error {
 		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for more than its %d spans", len(d.Map.Spans)).
 			Advise("A shared table needs none if another shared table has the same policy; see `cellstone table list`.")
 	}
+	if !d.hasBegun() {
+		d.recordProtocol(release.Newest) // A new fleet has no older build to go back to.
+	}
 	table.Incarnation = d.Map.NextIncarnation(table.Name)
 	if table.Shards > 0 {
 		d.layOutShards(table, homes)
@@ -81,6 +85,13 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	firstHome, _ := d.Map.Cell(homes[0])
 	d.Map = d.Map.Merge(&fleet.Map{Fleet: firstHome.CellID, Tables: []fleet.Table{table}})
 	return nil
+}
+
+// recordProtocol puts the fleet's active protocol in the map, from which nodes and cells that join later take it.
+func (d *draft) recordProtocol(active release.Protocol) {
+	if active >= release.Protocol15 && active > d.Map.Protocol {
+		d.Map, d.changed = d.Map.Merge(&fleet.Map{Protocol: active}), true
+	}
 }
 
 // limitsLag reports whether a table's spans refuse writes before they have had a standby. Nobody asks for the lag limits of
