@@ -58,6 +58,7 @@ func startBucket(t *testing.T, patience time.Duration, meddle meddler) *Bucket {
 // An uploadingFleet is one node. Each of its tables has a row of random bytes at each of its first few positions.
 type uploadingFleet struct {
 	rows, size int
+	unlisted   bool // The node refuses to upload.
 
 	mu     sync.Mutex
 	tables []string
@@ -67,6 +68,9 @@ type uploadingFleet struct {
 }
 
 func (f *uploadingFleet) CallNode(ctx context.Context, _, _ string, request, reply any) (err error) {
+	if f.unlisted {
+		return adminapi.Errorf(adminapi.Refused, CodeStorageUnlisted, "the storage is not listed")
+	}
 	*reply.(*Piece), err = UploadPiece(ctx, f, request.(PieceRequest))
 	return err
 }
@@ -127,6 +131,12 @@ func smallUploads() *uploadingFleet {
 }
 
 func isPiece(r *http.Request) bool { return r.URL.Query().Has("partNumber") }
+
+func TestTheCommandUploadsWhatTheNodesMayNot(t *testing.T) {
+	f := smallUploads()
+	f.unlisted = true
+	f.backUp(t, startBucket(t, stallPatience, func(w http.ResponseWriter, r *http.Request, honest http.Handler) { honest.ServeHTTP(w, r) }))
+}
 
 // Each request takes effect, and then its answer is lost, cut short, or left hanging.
 func TestAnyOneAnswerOfTheStorageMayBeLost(t *testing.T) {

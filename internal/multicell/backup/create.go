@@ -83,7 +83,7 @@ func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Option
 		}
 		if err == nil {
 			r := reader{
-				cut: c, feeds: feeds, storedTables: len(storedTables(layout.Tables)),
+				cut: c, feeds: feeds, notice: o.Notice, storedTables: len(storedTables(layout.Tables)),
 				pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts)),
 			}
 			m.Files, err = r.readAll(ctx, m.store)
@@ -135,6 +135,7 @@ type reader struct {
 	storedTables int
 	pacer        *pacer
 	meter        *meter
+	notice       func(string)
 	done         []atomic.Bool            // For each part.
 	left         map[string]*atomic.Int32 // The parts of each cell that are not done.
 	hasOwnIDs    atomic.Bool

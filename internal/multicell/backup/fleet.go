@@ -132,6 +132,9 @@ const (
 	CodeOvertaken     = "restore_overtaken"
 	CodeNotCovered    = "time_not_covered"
 
+	// CodeStorageUnlisted is a node's refusal to upload for a caller who may not choose the storage.
+	CodeStorageUnlisted = "storage_unlisted"
+
 	codeNotFound = "not_found"
 )
 

@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +36,10 @@ type uploaders struct {
 	fleet  nodeCaller
 	byCell map[string][]string
 	turns  map[string]*atomic.Uint32
+
+	relay    Fleet // For the pieces that the command must upload itself.
+	notice   func(string)
+	unlisted sync.Once
 }
 
 // A nodeCaller is a Fleet that can call a particular node.
@@ -41,13 +47,13 @@ type nodeCaller interface {
 	CallNode(ctx context.Context, addr, method string, request, reply any) error
 }
 
-func findUploaders(ctx context.Context, f Fleet) (*uploaders, error) {
+func findUploaders(ctx context.Context, f Fleet, notice func(string)) (*uploaders, error) {
 	caller, ok := f.(nodeCaller)
 	if !ok {
 		return nil, errors.New("a backup to a bucket must be able to reach every node")
 	}
 	status, err := call(ctx, f, adminapi.MethodStatus, adminapi.StatusRequest{})
-	u := &uploaders{fleet: caller, byCell: map[string][]string{}, turns: map[string]*atomic.Uint32{}}
+	u := &uploaders{fleet: caller, byCell: map[string][]string{}, turns: map[string]*atomic.Uint32{}, relay: f, notice: notice}
 	for _, n := range status.Nodes {
 		if n.State == adminapi.Live {
 			for _, cell := range []string{n.Cell, anyCell} {
@@ -64,7 +70,7 @@ func findUploaders(ctx context.Context, f Fleet) (*uploaders, error) {
 // anyCell lists every node. Those serve a cell that did not answer for the status.
 const anyCell = ""
 
-// send has the next node read a piece and upload it.
+// send has the next node read a piece and upload it. If that node may not, the command does so itself.
 func (u *uploaders) send(ctx context.Context, req PieceRequest) (reply Piece, err error) {
 	cell := req.Cursor.Part.Cell
 	if u.byCell[cell] == nil {
@@ -72,11 +78,15 @@ func (u *uploaders) send(ctx context.Context, req PieceRequest) (reply Piece, er
 	}
 	addr := u.byCell[cell][u.turns[cell].Add(1)%uint32(len(u.byCell[cell]))]
 	err = u.fleet.CallNode(ctx, addr, MethodUploadPiece.Name, req, &reply)
+	if hasCode(err, CodeStorageUnlisted) {
+		u.unlisted.Do(func() { u.notice(fmt.Sprintf("This machine is uploading, which is slower, because %v.", err)) })
+		return UploadPiece(ctx, u.relay, req)
+	}
 	return reply, err
 }
 
 func (b *Bucket) fill(ctx context.Context, r *reader, files []File) error {
-	nodes, err := findUploaders(ctx, r.fleet)
+	nodes, err := findUploaders(ctx, r.fleet, r.notice)
 	if err != nil {
 		return err
 	}

@@ -29,9 +29,7 @@ func (d *Server) backupRoutes() []adminapi.Route {
 		backup.MethodChanges.Serve(d.changes),
 		backup.MethodBegin.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
 		backup.MethodEnd.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
-		backup.MethodUploadPiece.Serve(func(ctx context.Context, req backup.PieceRequest) (backup.Piece, error) {
-			return backup.UploadPiece(ctx, ownFleet{d}, req)
-		}),
+		backup.MethodUploadPiece.Serve(d.uploadPiece),
 		backup.MethodAbandonRestore.Serve(d.endRestore),
 		backup.MethodBeginRestore.Serve(d.beginRestore),
 		backup.MethodBeginLoading.Serve(d.beginLoading),
@@ -138,9 +136,14 @@ func (d *Server) step(ctx context.Context, req backup.StepRequest) (reply backup
 	if req.Restores() && !access.From(ctx).May(adminapi.NeedAdmin) {
 		return reply, adminapi.Errorf(adminapi.Refused, kv.Forbidden.String(), "only an admin may restore a backup")
 	}
+	if req.Step.Verb == eval.Mark && !d.knowsClock(req.Step.AtLeast) {
+		reply.Verdict = eval.Missed // An honest backup read the date through another node. It now reads the clocks through this one.
+		return reply, nil
+	}
 	result, err := d.transfer(ctx, req.Cell, req.Step.Command(req.Rows))
 	if err == nil {
 		reply.Data, err = eval.ParseAnswer(result, &reply.Report)
+		d.noteClock(reply.Clock)
 	}
 	return reply, err
 }

@@ -79,6 +79,9 @@ type Config struct {
 	// ShutOutCell ends the certificates of a cell's nodes. It may be nil.
 	ShutOutCell func(ctx context.Context, cellID string)
 
+	// BackupStorage has the scheme and host of each service to which the role backup may have this node upload.
+	BackupStorage []string
+
 	Dial  wire.DialFunc
 	Token string
 
@@ -94,6 +97,8 @@ type Server struct {
 	heard    mapsync.Version            // The directory's last word.
 	lastSeen map[string]adminapi.Status // By cell.
 	postings map[string]loan.Posting    // Of its own cell's nodes.
+
+	highestClock kv.Timestamp // See knowsClock. It is guarded by mu too.
 
 	openShards sync.Map // By fleet.PlacedShard.Name: the loss epoch in which each was last found open.
 }

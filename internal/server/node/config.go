@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -38,6 +40,8 @@ type Config struct {
 	Directory  []string // Empty for a cell that stands alone.
 	FaultsFile string
 	Logger     *slog.Logger
+
+	BackupStorage []string // See adminserver.Config.
 
 	MaxConnections int
 
@@ -112,6 +116,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Advertise, "advertise", c.Advertise, "the host:port at which others reach it (default: --listen)")
 	flags.StringSliceVar(&c.Join, "join", c.Join, "the host:port of other nodes of the cell")
 	flags.StringSliceVar(&c.Directory, "directory", c.Directory, "the host:port of the directory's nodes; without it, the cell stands alone")
+	flags.StringSliceVar(&c.BackupStorage, "backup-storage", c.BackupStorage,
+		"the `https://HOST` of each storage service to which the role backup may have it upload; an admin's backups need none")
 	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this `file` (for local fleets)")
 
 	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files; at most three for each MiB of --memory); nodes and operators have a reserve")
@@ -150,6 +156,11 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 // inFleet reports whether the node's cell is one of many, or is their directory.
 func (c Config) inFleet() bool { return len(c.Directory) > 0 || c.Cell == fleet.DirectoryCell }
 
+func isNotOrigin(text string) bool {
+	u, err := url.Parse(text)
+	return err != nil || u.Host == "" || text != "https://"+u.Host && text != "http://"+u.Host
+}
+
 func (c Config) validate() error {
 	host, _, err := net.SplitHostPort(cmp.Or(c.Advertise, c.Listen))
 	switch {
@@ -161,6 +172,8 @@ func (c Config) validate() error {
 		return err
 	case host == "" || net.ParseIP(host).IsUnspecified():
 		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
+	case slices.ContainsFunc(c.BackupStorage, isNotOrigin):
+		return fmt.Errorf("each --backup-storage is https://HOST or http://HOST, with no path, unlike one of %q", c.BackupStorage)
 	case c.Silence < 15*time.Millisecond:
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
 	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.OwnIDWindow, c.ConsistencyCheckEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:

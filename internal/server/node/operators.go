@@ -21,6 +21,8 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
 		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member, PinImage: d.pinImage,
 		ShutOutCell: d.credentialManager.ShutOutCell, Revocations: d.credentialManager.Revocations, JobPolicy: d.credentialManager.JobPolicy,
+		BackupStorage: d.cfg.BackupStorage,
+
 		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
 		Transfer: func(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result {
 			return carrier.Transfer(ctx, cell, cmd, timeout)
