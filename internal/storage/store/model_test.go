@@ -64,6 +64,7 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write more": m.write, "and more": m.write, "split": m.split, "spill": m.spill,
 			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.consistencyCheck, "prefetch": m.prefetch, "filter": m.filter,
+			"prefetchIDs": m.prefetchIDs,
 			"collect": m.collect, "spill both": m.spillBoth, "": m.read,
 		})
 	})
@@ -244,6 +245,18 @@ func (m *model) prefetch(t *rapid.T) {
 	n.must(n.Fetch(misses))
 	m.write(t)
 	n.must(n.Spill())
+}
+
+// prefetchIDs leaves the records that it has found for the next read, after a write that may have cleared their slots.
+func (m *model) prefetchIDs(t *rapid.T) {
+	var keys []Key
+	for _, name := range m.issued {
+		keys = append(keys, Key{Table: 1, Position: name.position, ID: name.id})
+	}
+	for _, n := range m.nodes {
+		n.must(n.Fetch(n.Misses(slices.Values(keys))))
+	}
+	m.write(t)
 }
 
 func (m *model) filter(t *rapid.T) {

@@ -35,8 +35,8 @@ func (m *Miss) IsScan() bool { return m.key.Scan != nil }
 
 func (m *Miss) isRow() bool { return !m.IsScan() && m.key.ID.IsZero() }
 
-// fetched holds what the tree said about rows that are too large for the cache, or
-// absent, from a Fetch until the Row that it was made for.
+// fetched holds what the tree said about retry records, and about rows that are too large for the cache, or
+// absent, from a Fetch until the Retry or the Row that it was made for.
 type fetched struct {
 	rows map[counterName]fetchedRow
 	size int
@@ -45,22 +45,45 @@ type fetched struct {
 type fetchedRow struct {
 	eval.Row
 	found    bool
-	filtered bool // The filters showed that it is absent, so Pebble was not searched.
+	filtered bool            // The filters showed that it is absent, so Pebble was not searched.
+	records  *retries.Lookup // In place of a row, what the tree has of a repeated ID.
+}
+
+// lookupOverhead is about the size of a retries.Lookup.
+const lookupOverhead = 256
+
+// size returns the bytes that were read.
+func (r *fetchedRow) size() int {
+	if r.records != nil {
+		return r.records.Size() + lookupOverhead
+	}
+	return len(r.Value)
 }
 
 // DefaultFetchMemory bounds the rows that wait in fetched, and separately the values that fetches under way have read.
 const DefaultFetchMemory = 16 << 20
 
-// warm reads a page or a record, and notes only an absence. The blocks stay in Pebble's cache or the kernel's. If the read
-// fails, either a file has gone meanwhile, or the real read will fail too.
-func (k *seeker) warm(s *Store, m *Miss) {
-	if key := m.key; key.Scan != nil && key.Scan.Feed {
+// warm reads a page, whose blocks stay in Pebble's cache or the kernel's.
+func (k *seeker) warm(s *Store, key Key) {
+	if key.Scan.Feed {
 		k.warmFeed(s, key)
-	} else if key.Scan != nil {
+	} else {
 		eval.RehearseScan(treeRows{s}, key.Table, key.Position, key.Scan)
-	} else if l := (retries.Lookup{Table: key.Table, Position: key.Position, ID: key.ID}); k.findRetry(s, &l) == nil && l.Best() == nil {
-		s.absent.add(m.name, m.spills)
 	}
+}
+
+// recordsOf returns what the tree has of an ID, or else notes its absence. If the read fails, either a file has gone
+// meanwhile, or the real read will fail too.
+func (k *seeker) recordsOf(s *Store, m *Miss) *retries.Lookup {
+	l := retries.Lookup{Table: m.key.Table, Position: m.key.Position, ID: m.key.ID}
+	if k.findRetry(s, &l) != nil {
+		return nil
+	}
+	if l.Best() == nil {
+		s.absent.add(m.name, m.spills)
+		return nil
+	}
+	return new(l)
 }
 
 // Fetch reads rows ahead of need, on any goroutine, so that the one which runs
@@ -80,17 +103,17 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 			misses = misses[:i]
 			break
 		}
-		if !misses[i].isRow() {
-			own.warm(s, &misses[i])
-			continue
-		}
-		// The filters are consulted after the seeker has been borrowed, so they have every key of so many commits.
-		if s.lacksRow(misses[i].key, true) {
+		switch m := &misses[i]; {
+		case m.IsScan():
+			own.warm(s, m.key)
+		case !m.isRow():
+			rows[i].records = own.recordsOf(s, m)
+		case s.lacksRow(m.key, true): // The seeker has been borrowed, so the filters have every key of so many commits.
 			rows[i].filtered = true
-			continue
+		default:
+			rows[i].Row, rows[i].found, err = own.row(s, m.key)
 		}
-		rows[i].Row, rows[i].found, err = own.row(s, misses[i].key)
-		size := int64(len(rows[i].Value))
+		size := int64(rows[i].size())
 		held += size
 		s.fetching.Add(size)
 	}
@@ -101,6 +124,9 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 
 	s.prefetching.Lock()
 	for i := 0; i < len(misses) && s.commits == commits; i++ {
+		if rows[i].records != nil {
+			s.fetched.put(misses[i].name, rows[i], s.maxFetched)
+		}
 		if !misses[i].isRow() {
 			continue
 		}
@@ -178,10 +204,10 @@ func (f *fetched) put(name counterName, row fetchedRow, limit int) {
 	if f.rows == nil || f.size > limit {
 		*f = fetched{rows: map[counterName]fetchedRow{}} // Those left were for requests that never ran.
 	}
-	f.rows[name], f.size = row, f.size+len(row.Value)+rowOverhead
+	f.rows[name], f.size = row, f.size+row.size()+rowOverhead
 }
 
-// takeFetched returns a row that a prefetch has read, and forgets it.
+// takeFetched returns what a prefetch has read, and forgets it.
 func (s *Store) takeFetched(name counterName) (fetchedRow, bool) {
 	s.prefetching.Lock()
 	defer s.prefetching.Unlock()
@@ -192,7 +218,7 @@ func (f *fetched) take(name counterName) (fetchedRow, bool) {
 	row, ok := f.rows[name]
 	if ok {
 		delete(f.rows, name)
-		f.size -= len(row.Value) + rowOverhead
+		f.size -= row.size() + rowOverhead
 	}
 	return row, ok
 }

@@ -49,7 +49,8 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 		}
 		name := (&Key{Position: p, ID: id}).nameIn(h)
 		inTree = !h.spilled.LacksDated(p, id, s.sessions) &&
-			!h.spilled.StillLacks(name[0], func(spills uint64) bool { return s.absent.has(name, spills) })
+			!h.spilled.StillLacks(name[0], func(spills uint64) bool { return s.absent.has(name, spills) }) &&
+			!s.reuseFetched(name, &l)
 	}
 	if inTree {
 		if err := s.seeker.findRetry(s, &l); err != nil {
@@ -58,6 +59,13 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 	}
 	record = l.Best()
 	return record, record != nil, nil
+}
+
+// reuseFetched reports whether a prefetch has made the search. One in the packs of a hot tag takes as long as evaluating
+// dozens of requests, and after a stall most requests are repeats.
+func (s *Store) reuseFetched(name counterName, l *retries.Lookup) bool {
+	ahead, _ := s.takeFetched(name)
+	return ahead.records != nil && l.Reuse(ahead.records)
 }
 
 func (k *seeker) findRetry(s *Store, l *retries.Lookup) error {
@@ -107,8 +115,9 @@ func (b *buffer) placesOfRetries() (dated [eval.Slots][]place, undated [eval.All
 		id := b.retryOf(*it).ID
 		places, rank := &undated[b.slotOf(*it)], uint32(id.Session>>32)
 		if id.Dated() {
-			// In order of birth, each of a hot tag's packs covers a moment, and a lookup reads few.
-			places, rank = &dated[b.slotOf(*it)], uint32(id.Born>>16)
+			// In order of birth, each of a hot tag's packs covers a moment, and a lookup reads few. The rank wraps
+			// around every three days, which only widens a pack.
+			places, rank = &dated[b.slotOf(*it)], uint32(id.Born>>6)
 		}
 		if *places == nil {
 			*places = make([]place, 0, b.retries.length-i)

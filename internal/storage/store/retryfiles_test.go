@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -246,14 +248,49 @@ func TestPowerLossAtAnyStepOfLargeSpillsLeavesWholeEntries(t *testing.T) {
 	}
 }
 
-func TestANewIDCostsNoReadThoughItsClientsClockIsFarBehind(t *testing.T) {
-	var reads atomic.Int64
-	r := openInBulk(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+// openCountingRetryReads opens a store that counts its reads of retry files.
+func openCountingRetryReads(t *testing.T) (rig, *atomic.Int64) {
+	reads := new(atomic.Int64)
+	return openInBulk(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "store/retries/") {
 			reads.Add(1)
 		}
 		return nil
-	})))
+	}))), reads
+}
+
+// After a stall most requests are repeats. If each cost the event loop a search, it would never catch up.
+func TestARepeatOnAHotTagIsSoughtOnceAndInFewPacks(t *testing.T) {
+	const writes, clients = 8000, 48
+	for name, idOf := range map[string]func(n int) kv.RequestID{
+		"dated": func(n int) kv.RequestID { // The clients' frames arrive out of step, over 60 ms.
+			return kv.RequestID{Born: kv.Timestamp(1<<30 + n*7919%60_000), Session: uint64(n % clients), Seq: uint64(n)}
+		},
+		"own": orderID,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, reads := openCountingRetryReads(t)
+			defer r.close()
+			var spilled eval.Effects
+			for n := range writes {
+				spilled.Retries = append(spilled.Retries, eval.Retry{ID: idOf(n), Record: fmt.Appendf(nil, "the answer to write %d", n)})
+			}
+			r.spillEntry(r.created(1), turnTo(eval.Slots, spilled))
+			for n := 0; n < writes; n += 97 {
+				reads.Store(0)
+				r.must(r.Fetch(r.Misses(slices.Values([]Key{{Table: 1, ID: idOf(n)}}))))
+				ahead := reads.Swap(0)
+				record, _, err := r.Retry(1, 0, idOf(n))
+				if r.must(err); !bytes.Equal(record, spilled.Retries[n].Record) || ahead == 0 || idOf(n).Dated() && ahead > 3 || reads.Load() > 0 {
+					t.Fatalf("write %d has the record %q, after %d reads ahead and %d more", n, record, ahead, reads.Load())
+				}
+			}
+		})
+	}
+}
+
+func TestANewIDCostsNoReadThoughItsClientsClockIsFarBehind(t *testing.T) {
+	r, reads := openCountingRetryReads(t)
 	defer r.close()
 	const behind, spills = 1000, 2 * retries.RecentSpills
 	punctual, late := kv.RequestID{Born: 2 * behind}, kv.RequestID{Born: behind}

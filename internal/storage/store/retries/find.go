@@ -33,6 +33,31 @@ func (l *Lookup) Best() (best []byte) {
 	return best
 }
 
+// Size returns the bytes of the records.
+func (l *Lookup) Size() (size int) {
+	for _, record := range l.Records {
+		size += len(record)
+	}
+	return size
+}
+
+// Reuse fills the slots that are not settled from an earlier Find, for which none was. The tree must not have changed
+// since. It reports whether that has made another Find needless.
+func (l *Lookup) Reuse(earlier *Lookup) bool {
+	if earlier.Table != l.Table || earlier.Position != l.Position || earlier.ID != l.ID {
+		return false
+	}
+	if l.ID.Dated() && l.Best() != nil {
+		return true
+	}
+	for slot, settled := range l.Settled {
+		if !settled {
+			l.Records[slot] = earlier.Records[slot]
+		}
+	}
+	return !l.ID.Dated() || l.Best() != nil // The search for a dated ID may have stopped at a slot that is now cleared.
+}
+
 // A Finder keeps iterators from one lookup to the next, and so sees the tree as it was at its first. After an outage most
 // requests are retries, and each of those is looked for in every slot. Its zero value is ready for use.
 type Finder struct {
