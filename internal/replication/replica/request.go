@@ -17,7 +17,7 @@ type Request struct {
 	Call     uint64 // The caller's own.
 	Agent    bool   // It comes from one of the fleet's own agents.
 
-	// Shed is set if the request has waited too long for the disk. Its range refuses it for load, and so counts it.
+	// Shed is set if the request has waited too long on its way. Its range refuses it for load, and so counts it.
 	Shed bool
 
 	// Fence is set on a task's write. It is called just before the write would run,

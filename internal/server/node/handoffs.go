@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -9,23 +11,38 @@ import (
 )
 
 const (
-	// maxHandOffMemory is the handOffRoom of all but a small node. It holds two of the largest frames.
+	// maxHandOffMemory is each half of the handOffRoom of all but a small node. It holds two of the largest frames.
 	maxHandOffMemory = 16 << 20
 
-	// A hand-off of up to smallHandOff needs no room, and so never waits for a large one. The queue's length bounds those.
+	// A hand-off whose keys and values come to no more than smallHandOff has room apart, and so never waits for a large one.
 	smallHandOff = 64 << 10
+
+	// A hand-off counts as at least leastHandOff, so clients cannot fill the loop's queue, and the fleet's own requests
+	// always find a place in it.
+	leastHandOff = 2 << 10
+	maxHandOffs  = maxHandOffMemory/leastHandOff + 2*maxHandOffMemory/smallHandOff
+
+	requestSize = int64(unsafe.Sizeof(replica.Request{}))
 )
 
-// A handOffRoom bounds the clients' requests in the large hand-offs that wait for the event loop. One that is larger than
-// the room takes all of it. See journal/bugs/1183-hand-offs-have-no-limit-in-bytes.md.
+// A handOffRoom bounds the memory of the clients' requests that wait for the event loop. A hand-off that is larger than
+// its room takes all of it. See journal/bugs/1183-hand-offs-have-no-limit-in-bytes.md.
+//
+// The room holds all that arrives in a long turn, however small the frames are. What did not fit would wait in the
+// sockets, where admission cannot see it or refuse it, and would come back as a repeat once it had timed out.
 type handOffRoom struct {
-	*semaphore.Weighted
-	size int64
+	small, large *semaphore.Weighted
+	size         int64 // Of each.
+}
+
+func newHandOffRoom(size int64) handOffRoom {
+	return handOffRoom{semaphore.NewWeighted(size), semaphore.NewWeighted(size), size}
 }
 
 // A requestBatch is one hand-off: the requests that the loop is given at a time.
 type requestBatch struct {
 	requests []replica.Request
+	handedAt time.Duration       // On the loop's monotonic clock.
 	room     *semaphore.Weighted // It is nil unless the batch holds some.
 	size     int64
 }
@@ -40,25 +57,37 @@ func (b requestBatch) take() []replica.Request {
 
 // handOn queues requests for the loop. It waits for room, and drops them if ctx ends first or the node stops.
 func (l *loop) handOn(ctx context.Context, requests []replica.Request, room handOffRoom) {
-	batch := requestBatch{requests: requests}
+	batch := requestBatch{requests: requests, handedAt: l.uptime.read()}
 	for i := range requests {
 		if !requests[i].Agent { // The fleet's own requests are bounded by their senders.
+			batch.room = room.small
 			batch.size += int64(requests[i].Command.Size())
 		}
 	}
-	if batch.size <= smallHandOff {
-		l.enqueue(ctx, batch)
-		return
+	if batch.size > smallHandOff {
+		batch.room = room.large
 	}
+	batch.size = min(max(batch.size+int64(cap(requests))*requestSize, leastHandOff), room.size)
+	if batch.room == nil || batch.room.TryAcquire(batch.size) || l.awaitRoom(ctx, &batch) {
+		l.enqueue(ctx, batch)
+	}
+}
+
+func (l *loop) awaitRoom(ctx context.Context, batch *requestBatch) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	batch.room = room.Weighted
-	batch.size = min(batch.size, room.size)
-	if room.Acquire(ctx, batch.size) != nil {
-		return
+	return batch.room.Acquire(ctx, batch.size) == nil
+}
+
+// deductWait takes the time that a client's request has spent on its way from its timeout, which its range's queue counts
+// from when it gets the request.
+func deductWait(req *replica.Request, waited time.Duration) {
+	if timeout := req.Command.Timeout; timeout > waited {
+		req.Command.Timeout -= waited
+	} else if timeout > 0 {
+		req.Shed = true
 	}
-	l.enqueue(ctx, batch)
 }
 
 // deleteRequests is slices.DeleteFunc, but copies no request unless it deletes one. A request has some 400 bytes.

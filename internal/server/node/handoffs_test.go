@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -45,5 +46,34 @@ func TestRequestsThatWaitForABusyLoopAreBoundedInBytes(t *testing.T) {
 		}
 		synctest.Wait()
 		stop()
+	})
+}
+
+// Requests that the loop's queue has no room for wait in their sockets, where nothing can refuse them, until they time out.
+func TestAllTheSmallFramesOfALongTurnAreHandedOnWithinABound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const perFrame, perSecond, turn = 5, 200_000, 100 * time.Millisecond
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		l := newLoop(ctx, func(err error) { t.Error(err) }, new(poller.Poller))
+		p := newPrefetcher(l, new(slowDisk), 8<<20, 2, maxHandOffMemory)
+		go func() {
+			for ctx.Err() == nil {
+				frame := make([]replica.Request, perFrame)
+				for i := range frame {
+					frame[i] = getOf(1, "cached", 0)
+				}
+				p.submit(ctx, frame)
+			}
+		}()
+		synctest.Wait()
+		waiting := l.intake.waiting.Load()
+		if waiting < int64(perSecond*turn.Seconds()) || waiting*requestSize > maxHandOffMemory {
+			t.Errorf("%d requests are waiting for the loop", waiting)
+		}
+
+		own := getOf(1, "cached", 0)
+		own.Agent = true
+		p.submit(ctx, []replica.Request{own}) // The bubble would deadlock if this waited.
 	})
 }

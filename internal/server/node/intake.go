@@ -17,8 +17,8 @@ const maxDecodeWait = 2 * time.Millisecond
 // An intake is the loop's state for taking clients' requests.
 //
 // While rounds are paced, requests stay in their sockets. At the end of a tick the loop releases the connections'
-// goroutines, and takes the requests once they have all finished. A crowded node reads requests as they arrive, so that
-// all of its queue is where admission can count it.
+// goroutines, and takes the requests once they have all finished. A node with a standing queue reads requests as they
+// arrive, so that it can refuse the excess as evenly.
 type intake struct {
 	pacer       *rounds.Pacer
 	surge       surgeWatch
@@ -27,18 +27,17 @@ type intake struct {
 	decodeUntil time.Duration // Zero unless the loop is waiting for the goroutines that it has released.
 
 	waiting atomic.Int64 // How many requests have been queued in this tick.
-	taken   int          // How many of them the host has been given.
 	paced   atomic.Bool  // The loop will come for them without being woken.
 }
 
-// enqueue waits for a place in the loop's queue. A full queue ends the wait for the next round.
+// enqueue waits for a place in the loop's queue.
 func (l *loop) enqueue(ctx context.Context, batch requestBatch) {
 	if !put(ctx, l, l.requests, batch) {
 		batch.take()
 		return
 	}
 	l.intake.waiting.Add(int64(len(batch.requests)))
-	if !l.intake.paced.Load() || len(l.requests) == cap(l.requests) {
+	if !l.intake.paced.Load() {
 		l.poller.Wake()
 	}
 }
@@ -46,34 +45,35 @@ func (l *loop) enqueue(ctx context.Context, batch requestBatch) {
 // takeRequests gives the host the requests that were queued before the turn read its clocks, if a round is due.
 func (l *loop) takeRequests(now celltime.Reading, queued int) {
 	in := &l.intake
-	if queued < cap(l.requests) && !(l.hasReadClients(now.Mono, queued) && in.pacer.Due(now.Mono, int(in.waiting.Load()))) {
+	if !l.hasReadClients(now.Mono, queued) || !in.pacer.Due(now.Mono, int(in.waiting.Load())) {
 		return
 	}
 	taken, routine := 0, 0
 	for range queued {
-		requests := (<-l.requests).take()
+		batch := <-l.requests
+		requests := batch.take()
 		for i := range requests {
-			if isRoutine(&requests[i].Command) {
+			req := &requests[i]
+			if isRoutine(&req.Command) {
 				routine++
 			}
-			l.host.Submit(&requests[i])
+			if !req.Agent {
+				deductWait(req, now.Mono-batch.handedAt)
+			}
+			l.host.Submit(req)
 		}
 		taken += len(requests)
 	}
-	in.taken += taken
 	l.cpuProbe.operations.Add(int64(taken - routine))
-	if in.decodeUntil == 0 { // Otherwise the queue was full, and the rest of this tick's requests are still to come.
-		if in.paced.Load() && in.taken > 0 {
-			l.stages[stats.Tick].Note(now.Mono - in.tookAt)
-		}
-		in.tookAt = now.Mono
-		in.pacer.Took(now.Mono, l.cellTime.Now(now), in.taken)
-		if in.surge.note(now.Mono, in.taken) {
-			l.reportSoon()
-		}
-		in.waiting.Add(int64(-in.taken))
-		in.taken = 0
+	if in.paced.Load() && taken > 0 {
+		l.stages[stats.Tick].Note(now.Mono - in.tookAt)
 	}
+	in.tookAt = now.Mono
+	in.pacer.Took(now.Mono, l.cellTime.Now(now), taken)
+	if in.surge.note(now.Mono, taken) {
+		l.reportSoon()
+	}
+	in.waiting.Add(int64(-taken))
 }
 
 // hasReadClients reports whether the requests that were in the sockets when the pacer's time came are among the queued ones.
@@ -100,11 +100,9 @@ func (l *loop) planIntake(began, wake time.Duration) time.Duration {
 	next := max(in.decodeUntil, in.pacer.Next())
 	paced := next > began
 	in.paced.Store(paced)
-	in.holding = paced && !l.gate.Crowded()
+	in.holding = paced && len(l.gate.Shedders()) == 0
 	l.poller.HoldClients(in.holding)
-	if queued := len(l.requests); queued == cap(l.requests) {
-		return began
-	} else if paced || queued > 0 {
+	if paced || len(l.requests) > 0 {
 		return min(wake, next)
 	}
 	return wake

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -74,7 +72,7 @@ func newPrefetcher(l *loop, rows rowSource, maxSize, maxReaders int, handOffMemo
 	return &prefetcher{
 		loop: l, rows: rows, maxSize: maxSize, maxReaders: maxReaders,
 		urgentReaders: make(chan struct{}, max(maxReaders/4, 1)),
-		handOffRoom:   handOffRoom{semaphore.NewWeighted(handOffMemory), handOffMemory},
+		handOffRoom:   newHandOffRoom(handOffMemory),
 		queue:         readQueue{lanes: map[laneKey]*readLane{}},
 		limit:         float64(min(fewReaders, maxReaders)),
 		rowTime:       fetchTime,
@@ -99,9 +97,9 @@ func (p *prefetcher) submit(ctx context.Context, requests []replica.Request) {
 func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
 	// With processors to spare, a node that refuses is short only of its loop's time. Were the loop then to read every row
 	// itself, it would fall further behind, and go on refusing a load that it had carried before. See journal/6871.
-	if len(p.loop.gate.Shedders()) > 0 && !p.loop.cpuProbe.machine.spare.Load() && p.rowsAreInMemory() {
-		return nil // The node is short of processor time, and would spend some on requests that it then refuses.
-	}
+	// With none, it would spend some time on the rows of requests that it then refuses. IDs are always looked up here,
+	// because an overload brings repeats, which would otherwise cost the loop far more than first attempts.
+	skipsRows := len(p.loop.gate.Shedders()) > 0 && !p.loop.cpuProbe.machine.spare.Load() && p.rowsAreInMemory()
 	return p.rows.Misses(func(yield func(store.Key) bool) {
 		for i := range requests {
 			req := &requests[i]
@@ -111,7 +109,7 @@ func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
 				if op.Kind == kv.Scan && !req.Agent {
 					key.Scan = op
 				}
-				if (key.Scan != nil || op.Kind.Properties().ReadsRow) && !yield(key) {
+				if !skipsRows && (key.Scan != nil || op.Kind.Properties().ReadsRow) && !yield(key) {
 					return
 				}
 			}

@@ -387,5 +387,9 @@ func TestAnOverloadedNodeStopsReadingAheadOnlyIfItsProcessorsAreFull(t *testing.
 				t.Errorf("processors to spare: %v; reads ahead: %v", spare, readsAhead)
 			}
 		}
+		requests[0].Command.ID = kv.RequestID{Born: 1}
+		if misses := p.missesOf(requests); len(misses) != 1 {
+			t.Errorf("with its processors full, the node looked up %d things ahead, and not only the ID", len(misses))
+		}
 	})
 }

@@ -176,12 +176,7 @@ func (q *readQueue) finish(now time.Time, owners []*pendingRead) {
 		if r.reading > 0 || len(r.misses) > 0 {
 			continue
 		}
-		// The range's queue counts the timeout from when it gets the request.
-		if timeout, waited := r.request.Command.Timeout, now.Sub(r.arrived); timeout > waited {
-			r.request.Command.Timeout -= waited
-		} else if timeout > 0 {
-			r.request.Shed = true
-		}
+		deductWait(&r.request, now.Sub(r.arrived))
 		q.done = append(q.done, r.request)
 	}
 }

@@ -65,7 +65,7 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 			"write": m.write, "write more": m.write, "and more": m.write, "split": m.split, "spill": m.spill,
 			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.consistencyCheck, "prefetch": m.prefetch, "filter": m.filter,
 			"prefetchIDs": m.prefetchIDs,
-			"collect": m.collect, "spill both": m.spillBoth, "": m.read,
+			"collect":     m.collect, "spill both": m.spillBoth, "": m.read,
 		})
 	})
 }
