@@ -40,7 +40,7 @@ func (d *draft) worthWaitingFor(s fleet.Span, paused time.Duration) bool {
 	if work.Copy != s.Incoming.Table || s.System() || !holdsNothingUp {
 		return false
 	}
-	hasAlternative := slices.ContainsFunc(d.usable(s, d.protectors(s)), func(name string) bool { return name != s.Incoming.Cell })
+	hasAlternative := slices.ContainsFunc(d.alternatives(s), func(name string) bool { return name != s.Incoming.Cell })
 	return backfillingAgain(s) || !hasAlternative || paused < max(leastWaitInSilences*d.pace.Silence, work.Took)
 }
 

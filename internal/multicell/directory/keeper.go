@@ -134,11 +134,11 @@ func (k keeperRules) distance(s fleet.Span, cellName string) distance {
 // It shares the standby's cell while that copy cannot confirm them, and once a failover has taken the only third cell. One stream
 // then carries all of the home's spans, and writes must not wait for its lag. See journal/7000-a-lost-cell-at-the-peak.md.
 func (k keeperRules) suitable(s fleet.Span) []string {
+	if k.exposed(s) || backfillingAgain(s) {
+		return k.protectors(s)
+	}
 	table := k.tableOf(s)
 	names := k.standbys(table, s.Home.Cell)
-	if k.exposed(s) || backfillingAgain(s) {
-		return names
-	}
 	lost := func(name string) bool {
 		c, _ := k.Map.Cell(name)
 		return (c.Duty == fleet.Failed || k.failingOver(name)) && !k.live(name) && k.fits(table, c)

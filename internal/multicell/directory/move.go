@@ -199,10 +199,17 @@ func (d *draft) handOver(s fleet.Span, newHome fleet.Copy) {
 	d.put(next, "moved")
 }
 
-// bestLeftover picks the next standby from the copies that a move leaves over.
-// If none is where a standby belongs, one serves until it is replaced.
+// bestLeftover picks the next standby from the copies that a move leaves over. The other is erased, so the only one in another
+// region is kept, whatever its cell's duty. If none is where a standby belongs, one serves until it is replaced.
 func (d *draft) bestLeftover(s fleet.Span, newHome fleet.Copy) fleet.Copy {
-	if s.Standby != nil && s.Standby.Copy != newHome && slices.Contains(d.standbys(d.tableOf(s), newHome.Cell), s.Standby.Cell) {
+	if s.Standby == nil || s.Standby.Copy == newHome {
+		return s.Home
+	}
+	better := d.outlivesRegionOf(s, s.Standby.Copy, newHome)
+	if better == d.outlivesRegionOf(s, s.Home, newHome) {
+		better = slices.Contains(d.standbys(d.tableOf(s), newHome.Cell), s.Standby.Cell)
+	}
+	if better {
 		return s.Standby.Copy
 	}
 	return s.Home

@@ -105,7 +105,7 @@ func (p perCellTable) alter(change adminapi.TableChange) (progress adminapi.Prog
 func (p perCellTable) drop(req DropRequest) (progress adminapi.Progress, _ error) {
 	if _, cellName, isPart := percell.Split(req.Name); isPart {
 		_, exists := p.d.Map.StoredIn(req.Name)
-		if c, known := p.d.Map.Cell(cellName); exists && !req.Watch && known && (!c.Retired || c.MayReturn) {
+		if c, known := p.d.Map.Cell(cellName); exists && !req.Watch && known && !c.IsForgotten() {
 			return progress, adminapi.Errorf(adminapi.Refused, "cell_in_fleet", "%s keeps its part of table %s until the cell is forgotten", cellName, p.name).
 				Advise("`cellstone table drop %s --yes` drops every cell's part.", p.name)
 		}

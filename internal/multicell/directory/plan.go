@@ -155,7 +155,7 @@ func (d *draft) advanceSteady(s fleet.Span) {
 		d.giveUp(s)
 	case d.Notes[s.ID].To != "":
 		d.approach(s)
-	case d.detoured(s):
+	case d.detoured(s), d.narrows(s):
 		d.put(d.withoutIncoming(s), "backfill called off")
 	case s.Incoming != nil:
 		d.upgrade(s)

@@ -17,7 +17,7 @@ const MethodCreateInventory = "create-inventory"
 // provideInventory lays out all of an inventory's tables in one draft, or none.
 func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi.Progress, _ error) {
 	if carts, exists := d.Map.Table(inventory.Carts.Name(spec.Name)); spec.ChooseWait {
-		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && d.activeRegions() >= 3
+		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && len(d.Map.Regions()) >= 3
 	}
 	tables, err := spec.Tables()
 	if err != nil {
@@ -38,19 +38,9 @@ func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi
 	return progress, nil
 }
 
-func (d *draft) activeRegions() int {
-	regions := map[string]bool{}
-	for _, c := range d.Map.Cells {
-		if c.Duty == fleet.Active {
-			regions[c.Region] = true
-		}
-	}
-	return len(regions)
-}
-
 // checkMayBeDurable refuses to make an inventory durable if it could then take no order.
 func (d *draft) checkMayBeDurable(old, next fleet.Table) error {
-	if homes := d.homes(next); next.Durable && !old.Durable && len(homes) > 0 && len(d.standbys(next, homes[0])) == 0 {
+	if homes := d.homes(next); next.Durable && !old.Durable && len(homes) > 0 && len(d.protectorsOf(next, homes[0])) == 0 {
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell could hold a standby of the inventory, so every order would be refused")
 	}
 	return nil

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -52,7 +53,7 @@ func (w *world) mustHaveShardsAtHome(when string) {
 }
 
 func (w *world) mustAsk(method string, request any) {
-	if _, err := perform[adminapi.Progress](w, method, request); err != nil {
+	if _, err := perform[json.RawMessage](w, method, request); err != nil {
 		w.failf("%s: %v", method, err)
 	}
 }

@@ -17,7 +17,7 @@ func (d *draft) protectInTurn() {
 	exposed := d.spans(func(s fleet.Span) bool { return d.exposed(s) && d.idle(s) })
 	slices.SortStableFunc(exposed, func(a, b fleet.Span) int { return cmp.Compare(d.turn(a), d.turn(b)) })
 	for _, s := range exposed {
-		d.backfillAmong(s, d.usable(s, d.protectors(s)))
+		d.backfillAmong(s, d.alternatives(s))
 	}
 }
 
@@ -72,22 +72,8 @@ func (d *draft) dropStandby(s fleet.Span) {
 	d.put(s, "lost its standby")
 }
 
-// protectors returns the cells that may stand by for a span that has no standby.
-// A drained one is better than none.
+// protectors returns the cells that may stand by for a span.
 func (d *draft) protectors(s fleet.Span) []string { return d.protectorsOf(d.tableOf(s), s.Home.Cell) }
-
-func (d *draft) protectorsOf(table fleet.Table, home string) []string {
-	names := d.standbys(table, home)
-	if len(names) > 0 || table.NoStandby {
-		return names
-	}
-	for _, c := range d.Map.Cells {
-		if c.Duty == fleet.Draining && c.Name != home && d.fits(table, c) {
-			names = append(names, c.Name)
-		}
-	}
-	return names
-}
 
 // unwanted reports whether a table has been altered so that a span's standby may be nowhere.
 func (d *draft) unwanted(s fleet.Span) bool {
@@ -131,14 +117,14 @@ func (d *draft) misplaced(s fleet.Span) bool {
 	if present.Duty != fleet.Draining && present.Region != home.Region && allowsRegion(d.tableOf(s), present.Region) {
 		return false
 	}
-	allowed := d.standbys(d.tableOf(s), home.Name)
+	allowed := d.protectors(s)
 	return len(allowed) > 0 && !slices.Contains(allowed, present.Name)
 }
 
 // alternatives returns the cells in which a span's next standby could be backfilled,
 // if there were room.
 func (d *draft) alternatives(s fleet.Span) []string {
-	return d.usable(s, d.standbys(d.tableOf(s), s.Home.Cell))
+	return d.usable(s, d.protectors(s))
 }
 
 func (d *draft) usable(s fleet.Span, names []string) []string {
@@ -220,6 +206,13 @@ func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
 	d.put(d.withoutIncoming(s), "backfill given up")
+}
+
+// narrows reports whether a span would be left in one region if its incoming copy replaced its working standby. Such a copy
+// was made for a move that a restored directory has forgotten, or while the standby was written off.
+func (d *draft) narrows(s fleet.Span) bool {
+	return s.Incoming != nil && !d.exposed(s) && d.outlivesRegionOf(s, s.Standby.Copy, s.Home) && !d.outlivesRegionOf(s, s.Incoming.Copy, s.Home) &&
+		!slices.Contains(d.protectors(s), s.Incoming.Cell)
 }
 
 // upgrade makes a backfilled copy the standby. The copies that replace a broken

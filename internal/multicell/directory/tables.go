@@ -159,7 +159,7 @@ func (d *draft) checkTable(table fleet.Table) error {
 			return adminapi.Errorf(adminapi.Invalid, "unknown_region", lacking, region, list(regions))
 		}
 	}
-	if homes := d.homes(table); table.WaitRemote && len(homes) > 0 && len(d.standbys(table, homes[0])) == 0 {
+	if homes := d.homes(table); table.WaitRemote && len(homes) > 0 && len(d.protectorsOf(table, homes[0])) == 0 {
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell could hold a standby of table %s, so every write would be refused", table.Name)
 	}
 	return nil
@@ -242,7 +242,7 @@ func (d *draft) maker(s fleet.Span) string {
 	case cellName != "" || !firstBackfill(s):
 	case s.Incoming != nil:
 		cellName = s.Incoming.Cell
-	case d.mayChange(s) && len(d.usable(s, d.protectors(s))) > 0:
+	case d.mayChange(s) && len(d.alternatives(s)) > 0:
 		cellName = s.Home.Cell
 	}
 	if cellName == "" || d.silence(cellName) >= liveFor {

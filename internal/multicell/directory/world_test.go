@@ -249,9 +249,11 @@ func (w *world) checkOneHome() {
 
 func (w *world) checkMap(m *fleet.Map) {
 	w.begun = w.begun || len(m.Tables) > 0
+	before := w.stored
 	if w.stored = m; w.unchecked {
 		return
 	}
+	w.checkRegions(before, m)
 	streams := map[[2]string]fleet.StreamID{}
 	for _, table := range w.stored.Tables {
 		var next keyspace.Position
@@ -283,6 +285,8 @@ func (w *world) checkSpan(table fleet.Table, s fleet.Span, streams map[[2]string
 	pair := [2]string{s.Home.Cell, s.Standby.Cell}
 	if s.System() {
 		pair[0] += "'s jobs"
+	} else if s.Lane() == fleet.StockLane {
+		pair[0] += "'s stock"
 	}
 	if streams[pair] = cmp.Or(streams[pair], s.Standby.Stream); streams[pair] != s.Standby.Stream {
 		w.failf("the standbys of %s in %s are on two streams", pair[0], pair[1])

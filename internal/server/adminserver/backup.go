@@ -95,10 +95,8 @@ func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	m := d.knownMap()
 	for _, c := range m.Cells {
 		l.Cells = append(l.Cells, c.Name)
-		if c.Duty == fleet.Active && !slices.Contains(l.Regions, c.Region) {
-			l.Regions = append(l.Regions, c.Region)
-		}
 	}
+	l.Regions = m.Regions()
 	spans := fleet.OfUsers(m.Spans)
 	parts := make([][]backup.Part, len(spans))
 	var asking sync.WaitGroup
