@@ -46,7 +46,7 @@ type draft struct {
 	events  []event // For the log, once the draft is stored.
 	touched map[fleet.SpanID]bool
 
-	allCellsInOrder bool // It is set only during plan, which changes no cell. See cellsAreInOrder.
+	allCellsInOrder bool // It is set only during plan, which admits no cell. See cellsAreInOrder.
 }
 
 type event struct {
@@ -115,8 +115,9 @@ func (d *draft) amend(s fleet.Span, change func(*note)) {
 
 // putCell adds or revises a cell's record.
 func (d *draft) putCell(c fleet.Cell, what string) {
-	c.Revision++
-	c.Newcomer = c.Newcomer && c.Joining
+	if c.Revision++; c.Newcomer {
+		c = d.revisedNewcomer(c)
+	}
 	d.Map = d.Map.Merge(&fleet.Map{Cells: []fleet.Cell{c}})
 	d.tell("cell "+c.Name+" "+what, fleet.Span{})
 }

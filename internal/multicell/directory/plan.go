@@ -18,6 +18,7 @@ func (d *draft) plan() {
 	}
 	d.allCellsInOrder = d.cellsAreInOrder()
 	defer func() { d.allCellsInOrder = false }()
+	d.beginShards()
 	d.setAside()
 	d.each(d.keepers().setAside)
 	d.each(d.giveUpFreedCopies)

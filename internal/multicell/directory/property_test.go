@@ -2,11 +2,13 @@ package directory
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -49,6 +51,62 @@ func TestFaultsAndCommandsInAnyOrder(t *testing.T) {
 		w.mend()
 		w.checkPlacement()
 	})
+}
+
+// The world also checks where each shard begins, and that no span is left in one region.
+func TestCellsAndInventoriesComeAmidFaults(t *testing.T) {
+	eachBackfill(t, mixedSeeds(), func(t *testing.T, w *world) {
+		w.growTo(2 + w.rand.IntN(3))
+		w.mustSettle(time.Minute)
+		for i := 0; i < 40 && !t.Failed(); i++ {
+			if w.rand.IntN(3) == 0 || i == 0 {
+				w.changeFleet(i)
+			} else {
+				w.disturb()
+			}
+			w.run(time.Duration(w.rand.ExpFloat64() * float64(4*time.Second)))
+		}
+		w.mend()
+		if slices.ContainsFunc(w.stored.Cells, func(c fleet.Cell) bool { return c.Newcomer }) {
+			t.Errorf("a cell has no shards: %+v", w.stored.Cells)
+		}
+	})
+}
+
+func mixedSeeds() uint64 {
+	if os.Getenv("CELLSTONE_SOAK") != "" {
+		return 200
+	}
+	return 3
+}
+
+// changeFleet adds an inventory, which may have shards of cells to come, or takes a cell in or out.
+func (w *world) changeFleet(step int) {
+	c := w.cells[w.rand.IntN(len(w.cells))]
+	switch n := w.rand.IntN(5); {
+	case step == 0 || n == 0 && len(w.stored.Shards()) < 20:
+		spec := adminapi.InventorySpec{Name: fmt.Sprint("shop", step), Shards: 2, ChooseWait: true}
+		spec.RestoredCells = []inventory.CellList{"", "north-1/east-2/west-2"}[w.rand.IntN(2)]
+		lasting := slices.DeleteFunc(slices.Clone(w.stored.Cells), fleet.Cell.IsForgotten)
+		outlastsRegion := !slices.ContainsFunc(regions, func(region string) bool {
+			return !slices.ContainsFunc(lasting, func(c fleet.Cell) bool { return c.Region == region })
+		})
+		perform[adminapi.Progress](w, MethodCreateInventory, spec)
+		if layout, exists := w.stored.InventoryLayout(spec.Name); exists && outlastsRegion && !layout.Durable {
+			w.failf("inventory %s is not durable, among the cells %+v", spec.Name, w.stored.Cells)
+		}
+	case n == 1:
+		w.growTo(min(5, len(w.cells)+1))
+	case n == 2:
+		begin[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: c.name})
+	default:
+		c.down = true
+		if n == 3 {
+			w.growTo(min(5, len(w.cells)+1))
+		}
+		w.run(time.Duration(w.rand.IntN(8)) * time.Second)
+		perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: c.name, MaxLoss: time.Hour, Partial: true, OthersStopped: true})
+	}
 }
 
 func TestJobsHaveCopiesAndStreamsOfTheirOwn(t *testing.T) {

@@ -128,19 +128,3 @@ func (d *draft) pinShards() {
 		}
 	}
 }
-
-// inheritedLoss returns the fleet.Cell.InheritedLoss of a cell that is being registered. A cell that takes an old one's name
-// takes its shards too.
-func (d *draft) inheritedLoss(cellName string) (inherited map[string]fleet.Epoch) {
-	if old, known := d.Map.Cell(cellName); known {
-		return old.InheritedLoss
-	}
-	own := &fleet.Map{Cells: []fleet.Cell{{Name: cellName}}, Tables: d.Map.Tables, Spans: d.Map.Spans}
-	for _, s := range own.Shards() {
-		if s.Span.LossEpoch != 0 {
-			inherited = cloneMap(inherited)
-			inherited[s.Name()] = s.Span.LossEpoch
-		}
-	}
-	return inherited
-}

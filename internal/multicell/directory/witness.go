@@ -17,7 +17,7 @@ import (
 
 const (
 	CodeNoWitness = "no_witness" // A failover was refused, because too few cells could store its fence.
-	CodeJoining   = "joining"    // The problem of a new cell whose entry too few cells can store.
+	CodeJoining   = "joining"    // The problem of a new cell whose entry too few cells can store, or whose shards cannot begin.
 )
 
 // witnessPatience allows for two rounds across a saturated link, or for one after a call to a hung machine has timed out. It

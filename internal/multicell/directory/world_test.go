@@ -40,6 +40,8 @@ type world struct {
 	stored  *fleet.Map // By the last leader.
 	begun   bool       // Some leader has stored a table.
 
+	restored bool // The directory has gone back.
+
 	traffic map[string]int // By cell: the bytes of the directory's calls to it.
 
 	cells     []*modelCell
@@ -119,7 +121,7 @@ func (w *world) restart() {
 func (w *world) restore(old actortest.Rows) {
 	w.halt()
 	w.run(2 * hop)
-	w.rows = old
+	w.rows, w.restored = old, true
 	w.restart()
 }
 
@@ -254,6 +256,7 @@ func (w *world) checkMap(m *fleet.Map) {
 		return
 	}
 	w.checkRegions(before, m)
+	w.checkShards(before, m)
 	streams := map[[2]string]fleet.StreamID{}
 	for _, table := range w.stored.Tables {
 		var next keyspace.Position

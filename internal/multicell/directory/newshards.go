@@ -1,0 +1,82 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/release"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A shard begins when it enters its inventory's layout. It can have had no cart before then, so it inherits every earlier loss
+// of its span, and no later one. That is as the inventory is created, when there has been no loss, or else as its cell ceases to
+// be a fleet.Cell.Newcomer. See journal/8501-where-a-shard-begins.md.
+
+// revisedNewcomer returns the next record of a cell whose shards have yet to begin. They may begin with it.
+func (d *draft) revisedNewcomer(c fleet.Cell) fleet.Cell {
+	if d.knowsShardsUnused(c) {
+		c.InheritedLoss = nil
+		for _, s := range d.newShards(c) {
+			if s.Span.LossEpoch != 0 {
+				c.InheritedLoss = cloneMap(c.InheritedLoss)
+				c.InheritedLoss[s.Name()] = s.Span.LossEpoch
+			}
+		}
+	}
+	c.Newcomer = c.Joining || !c.Retired && d.newShardsAwait(c) != ""
+	return c
+}
+
+// newShards returns a newcomer's shards, apart from those that a restore has put in a layout already.
+func (d *draft) newShards(c fleet.Cell) []fleet.PlacedShard {
+	own := &fleet.Map{Cells: []fleet.Cell{{Name: c.Name}}, Tables: d.Map.Tables, Spans: d.Map.Spans}
+	return slices.DeleteFunc(own.Shards(), func(s fleet.PlacedShard) bool {
+		layout, _ := d.Map.InventoryLayout(s.Inventory)
+		return slices.Contains(layout.Cells, s.Cell)
+	})
+}
+
+// knowsShardsUnused is false if a restored directory may have forgotten that a newcomer's shards had begun. A cell that it has
+// not heard since could be alone in knowing that, and in having their orders.
+func (d *draft) knowsShardsUnused(c fleet.Cell) bool {
+	mayKnowMore := func(other fleet.Cell) bool {
+		return !d.Map.Hears(other.Name) && !(other.IsForgotten() && other.Forgotten.Era() < d.Map.Era)
+	}
+	return d.registered[c.CellID] || !slices.ContainsFunc(d.Map.Cells, mayKnowMore)
+}
+
+// newShardsAwait returns a cell that is home to the span of a newcomer's shard, and may not be serving it. It returns "" if
+// there is none. A shard that began there could not become durable, and a failover would close it until that cell was back.
+func (d *draft) newShardsAwait(c fleet.Cell) string {
+	if d.Map.Protocol < release.Protocol15 { // An older directory would not come back to the cell.
+		return ""
+	}
+	for _, s := range d.newShards(c) {
+		if home := s.Span.Home.Cell; !d.live(home) || d.cells[home].at < d.grown || d.failingOver(home) || d.closed(s.Span) {
+			return home
+		}
+	}
+	return ""
+}
+
+// awaitsShards reports whether a cell has been admitted, and its shards have yet to begin.
+func awaitsShards(c fleet.Cell) bool { return c.Newcomer && !c.Joining }
+
+// beginShards is a step of each plan.
+func (d *draft) beginShards() {
+	for _, c := range d.Map.Cells {
+		if awaitsShards(c) && d.warm() && d.newShardsAwait(c) == "" {
+			d.putCell(c, "has its shards of carts")
+		}
+	}
+}
+
+// newShardsProblem names the silent cell for which a newcomer's shards wait, if they do.
+func (d *draft) newShardsProblem(c fleet.Cell) (_ adminapi.Problem, waits bool) {
+	if !awaitsShards(c) {
+		return adminapi.Problem{}, false
+	}
+	awaited := d.newShardsAwait(c)
+	const format = "%s takes no carts yet, because one of its shards would begin in %s, which does not answer; bring %[2]s back, or fail it over"
+	return problem(CodeJoining, format, c.Name, awaited), awaited != "" && d.silence(awaited) >= liveFor
+}
