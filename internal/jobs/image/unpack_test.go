@@ -15,6 +15,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
 	"github.com/google/go-containerregistry/pkg/v1/types"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // layerOf takes entries as `ls -F` marks them: d/ is a folder, p| a pipe and l@to a link. h=to is a hard link.
@@ -121,5 +123,19 @@ func TestABusyRegistryIsNotTheImagesFault(t *testing.T) {
 	defer server.Close()
 	if _, err := Pin(t.Context(), Source{Ref: server.Listener.Addr().String() + "/shop:v2"}, os.Open); !errors.Is(err, ErrNoAnswer) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFolderKeepsItsStickyBit(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "public-31", Symptom: `/tmp has the mode drwx`}) {
+		return
+	}
+	source, _ := imageOfLayers(t, v1.Config{}, archiveOf(t, tar.Header{Name: "tmp/", Typeflag: tar.TypeDir, Mode: 0o1777}))
+	image, _, err := openStore(t).Fetch(t.Context(), source)
+	must(t, err)
+	info, err := os.Stat(image.Root + "/tmp")
+	must(t, err)
+	if want := fs.ModeDir | fs.ModeSticky | 0o777; info.Mode() != want {
+		t.Errorf("/tmp has the mode %v, want %v", info.Mode(), want)
 	}
 }

@@ -88,7 +88,7 @@ func Expect(t *testing.T, bug Bug) (judged bool) {
 	case bug.ByChance && got != crashed:
 		t.Logf("known bug %s %s, which may be chance:\n%s", bug.ID, got, quote(output))
 	case got == passed:
-		t.Errorf("known bug %s %s. If it is fixed, remove this mark and its section in docs/known-issues.md.",
+		t.Errorf("known bug %s %s. If it is fixed, remove this mark, its section in docs/known-issues.md and its line in README.md.",
 			bug.ID, got)
 	default:
 		t.Errorf("known bug %s %s (%v). Its symptom is `%s`, and the output was:\n%s",

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -39,5 +40,19 @@ func TestEachSpanIsCountedByTheCellsThatServeIt(t *testing.T) {
 	alone := fleetView{Status: adminapi.Status{Cells: fleet.Cells[len(fleet.Cells)-1:]}}
 	if got := keptViewOf(alone, []adminapi.TableSpec{{Name: "shop:carts"}}); len(got.Inventories[0].Cover.LostHomes) != 1 {
 		t.Errorf("a cell that stands alone has stopped, and has %+v", got)
+	}
+}
+
+// After a failover in a fleet of three, the loss of that one cell stops orders.
+func TestAKeeperInItsStandbysCellIsNotCountedAsASecond(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "page-5", Symptom: `the page gives the all-clear`}) {
+		return
+	}
+	var fleet fleetView
+	fleet.Cells = []adminapi.CellStatus{{Name: "a"}, {Name: "b"}}
+	fleet.spans = []adminapi.SpanStatus{{Table: "shop:carts", Home: "a", Standby: "b", Keeper: "b"}}
+	view := keptViewOf(fleet, []adminapi.TableSpec{{Name: "shop:carts", Shards: 2, Durable: true}})
+	if got := view.Inventories[0].Cover; got.Both != 0 {
+		t.Errorf("the page gives the all-clear to a span whose standby and keeper share a cell: %+v", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 	"github.com/cellstone/cellstone/internal/lab/testjob"
@@ -30,6 +31,7 @@ const playsToPass = 3
 type script struct {
 	command string // The name of the file, and its arguments.
 	needs   string // The programs that it runs, besides those that every script may use.
+	load    string // A program in the folder load, which the script finds in its PATH.
 	bug     knownbug.Bug
 
 	// Most scripts keep their files in memory, so that the syncs of many fleets do not wait for one disk.
@@ -106,7 +108,7 @@ func (s script) run(t *testing.T) {
 		command = afterStep(`mount -t tmpfs -o mode=755 tmpfs "$CELLSTONE_WORK"`, command)
 	}
 	cmd := isolated(command...)
-	cmd.Env = environment(workFolder(t))
+	cmd.Env = environment(workFolder(t), s.buildLoad(t))
 	output, err := cmd.CombinedOutput()
 
 	exit, _ := errors.AsType[*exec.ExitError](err)
@@ -120,6 +122,18 @@ func (s script) run(t *testing.T) {
 	default:
 		t.Skipf("%v: %s", err, output)
 	}
+}
+
+// buildLoad returns the folder that has the script's load, if it has one.
+func (s script) buildLoad(t *testing.T) string {
+	folder := t.TempDir()
+	if s.load != "" {
+		build := gocmd.Command(t.Context(), "build", gocmd.NoDebugInfo, "-o", filepath.Join(folder, s.load), "./load/"+s.load)
+		if output, err := build.CombinedOutput(); err != nil {
+			t.Fatalf("cannot build the load: %v: %s", err, output)
+		}
+	}
+	return folder
 }
 
 // workFolder returns a temporary folder that other users may enter, because the tasks of a root node run as such users.
@@ -136,9 +150,9 @@ func workFolder(t *testing.T) string {
 }
 
 // environment gives a script the program as `cellstone`, and leaves out whatever would lead it to another fleet.
-func environment(work string) []string {
+func environment(work, loads string) []string {
 	return []string{
-		"PATH=" + filepath.Dir(os.Getenv(programVariable)) + ":" + os.Getenv("PATH"),
+		"PATH=" + filepath.Dir(os.Getenv(programVariable)) + ":" + loads + ":" + os.Getenv("PATH"),
 		"HOME=" + os.Getenv("HOME"),
 		"PYTHONDONTWRITEBYTECODE=1",
 		"PYTHONUNBUFFERED=1",

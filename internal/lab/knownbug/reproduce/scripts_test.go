@@ -7,12 +7,100 @@ import "github.com/cellstone/cellstone/internal/lab/knownbug"
 // verdict matches the last line of a script that has seen its bug.
 const verdict = `BUG: .+`
 
-// When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
+// When a bug is fixed, remove its entries here, and the files in testdata and load that no other entry needs.
 var scripts = []script{
+	// Wrong answers.
+	{command: "fleetrec-1-stale-node-hides-a-new-cells-orders.py", bug: knownbug.Bug{ID: "fleetrec-1", Symptom: verdict, Soak: true}},
+	{command: "api-5-feed-never-removes-an-empty-key.py", bug: knownbug.Bug{ID: "api-5", Symptom: verdict, Soak: true}},
+	{command: "api-9-caught-up-feed-lacks-a-hold.py", bug: knownbug.Bug{ID: "api-9", Symptom: verdict, Soak: true}},
+	{command: "shown-5-sure-salvage-omits-lost-writes.py", bug: knownbug.Bug{ID: "shown-5", Symptom: verdict, Soak: true}},
+	{command: "fleetrec-6-lag-limit-admits-writes-far-beyond-it.py", bug: knownbug.Bug{ID: "fleetrec-6", Symptom: verdict, Soak: true}},
+	{command: "ops-5-status-is-healthy-while-every-shard-is-closed.py", bug: knownbug.Bug{ID: "ops-5", Symptom: verdict, Soak: true}},
+	{command: "fleetrec-7-status-calls-a-sound-standby-damaged.py", bug: knownbug.Bug{ID: "fleetrec-7", Symptom: verdict, Soak: true}},
+	{command: "user-6-durable-shard-is-called-closed-until-its-cell-returns.py", bug: knownbug.Bug{ID: "user-6", Symptom: verdict, Soak: true}},
+	{command: "user-7-drained-machine-still-holds-every-replica.py", bug: knownbug.Bug{ID: "user-7", Symptom: verdict, Soak: true}},
+	{command: "page-1-console-says-that-orders-stop-beside-a-returned-cell.py", bug: knownbug.Bug{ID: "page-1", Symptom: verdict, Soak: true}},
+	{command: "page-2-console-calls-healthy-cells-out-of-reach.py", bug: knownbug.Bug{ID: "page-2", Symptom: verdict, Soak: true}},
+
+	// Backups.
+	{command: "shown-6-resumed-restore-brings-back-deleted-keys.py", bug: knownbug.Bug{ID: "shown-6", Symptom: verdict, Soak: true}},
+	{command: "ops-4-restore-mixes-into-a-shared-table-with-keys.py", bug: knownbug.Bug{ID: "ops-4", Symptom: verdict, Soak: true}},
+	{command: "shown-7-read-error-makes-a-restore-skip-an-increment.py", needs: "strace", bug: knownbug.Bug{ID: "shown-7", Symptom: verdict, Soak: true}},
+	{command: "shown-8-restore-brings-back-a-dropped-write.py", bug: knownbug.Bug{ID: "shown-8", Symptom: verdict, Soak: true}},
+	{command: "ops-13-half-made-inventory-spoils-every-later-backup.py", bug: knownbug.Bug{ID: "ops-13", Symptom: verdict, Soak: true}},
+	{command: "ops-2-backup-of-many-tables-cannot-be-restored.py", bug: knownbug.Bug{ID: "ops-2", Symptom: verdict, Soak: true}},
+	{command: "ops-1-no-backup-ends-after-a-shared-table-is-dropped.py", bug: knownbug.Bug{ID: "ops-1", Symptom: verdict, Soak: true}},
+	{command: "ops-8-dropping-a-table-fails-a-running-backup.py", bug: knownbug.Bug{ID: "ops-8", Symptom: verdict, Soak: true}},
+	{command: "ops-12-restore-hangs-when-its-temporary-folder-is-full.py", bug: knownbug.Bug{ID: "ops-12", Symptom: verdict, Soak: true}},
+	{command: "user-5-restore-refuses-its-own-advice.py", bug: knownbug.Bug{ID: "user-5", Symptom: verdict, Soak: true}},
+
+	// Jobs that do the wrong thing.
+	{command: "review-7202-hourly-schedule-skips-a-whole-day.py", bug: knownbug.Bug{ID: "review-7202", Symptom: verdict, Soak: true}},
+	{command: "tasks-2-job-runs-after-a-stopped-schedule.py", bug: knownbug.Bug{ID: "tasks-2", Symptom: verdict, Soak: true}},
+	{command: "tasks-5-job-runs-after-a-run-that-failed.py", bug: knownbug.Bug{ID: "tasks-5", Symptom: verdict, Soak: true}},
+	{command: "tasks-4-rollback-undoes-an-earlier-release.py", bug: knownbug.Bug{ID: "tasks-4", Symptom: verdict, Soak: true}},
+	{command: "tasks-17-automatic-rollback-goes-back-two-releases.py", bug: knownbug.Bug{ID: "tasks-17", Symptom: verdict, Soak: true}},
+	{command: "user-2-rollback-keeps-the-bad-releases-count.py", bug: knownbug.Bug{ID: "user-2", Symptom: verdict, Soak: true}},
+	{command: "tasks-13-change-during-a-surge-stops-every-healthy-task.py", needs: "/usr/bin/python3", bug: knownbug.Bug{ID: "tasks-13", Symptom: verdict, Soak: true}},
+
+	// Security.
+	{command: "tasks-6-revoked-tokens-job-gets-the-new-secret.py", bug: knownbug.Bug{ID: "tasks-6", Symptom: verdict, Soak: true}},
+	{command: "known-50-revoked-admin-token-revives.py", bug: knownbug.Bug{ID: "known-50", Symptom: verdict, Soak: true}},
+	{command: "known-55-teams-token-may-use-the-checkout-pool.py", bug: knownbug.Bug{ID: "known-55", Symptom: verdict, Soak: true}},
+	{command: "tasks-7-status-shows-an-images-arguments.py", needs: "crun", bug: knownbug.Bug{ID: "tasks-7", Symptom: verdict, Soak: true}},
+	{command: "tasks-8-automatic-rollback-gives-the-output-to-the-old-team.py", bug: knownbug.Bug{ID: "tasks-8", Symptom: verdict, Soak: true}},
+	{command: "tasks-19-another-team-takes-a-services-dns-name.py", needs: "ss", bug: knownbug.Bug{ID: "tasks-19", Symptom: verdict, Soak: true}},
+	{command: "api-11-idle-redis-clients-shut-other-tokens-out.py", bug: knownbug.Bug{ID: "api-11", Symptom: verdict, Soak: true}},
+	{command: "review-7204-deleted-secrets-block-every-put-for-good.py", bug: knownbug.Bug{ID: "review-7204", Symptom: verdict, Soak: true}},
+
 	// Crashes, hangs and outages.
+	{command: "surge-2-a-kill-beside-a-lossy-link-stalls-for-seconds.py", needs: "nft setpriv", load: "shoppers", bug: knownbug.Bug{ID: "surge-2", Symptom: verdict, Soak: true}},
+	{command: "surge-3-a-change-of-leader-fails-a-crowd-for-seconds.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-3", Symptom: verdict, Soak: true}},
+	{command: "surge-5-one-scrape-of-every-node-starts-a-storm-of-handshakes.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-5", Symptom: verdict, Soak: true}},
+	{command: "shown-9-delete-log-fills-the-disks.py", bug: knownbug.Bug{ID: "shown-9", Symptom: verdict, Soak: true}},
+	{command: "store-8-deletes-on-a-full-disk-close-the-cell-for-good.py", bug: knownbug.Bug{ID: "store-8", Symptom: verdict, Soak: true}},
+	{command: "shown-20-full-disk-never-trims-its-feed.py", bug: knownbug.Bug{ID: "shown-20", Symptom: verdict, Soak: true}},
+	{command: "shown-11-failed-conditions-fill-the-disks.py", bug: knownbug.Bug{ID: "shown-11", Symptom: verdict, Soak: true}},
+	{command: "fleetrec-11-waiting-writes-stall-beside-a-working-standby.py", bug: knownbug.Bug{ID: "fleetrec-11", Symptom: verdict, Soak: true}},
+	{command: "shown-10-second-dead-keeper-is-not-replaced.py", bug: knownbug.Bug{ID: "shown-10", Symptom: verdict, Soak: true}},
+	{command: "store-1-expiring-cold-keys-stall-every-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-1", Symptom: verdict, Soak: true}},
+	{command: "tasks-12-waiting-jobs-stop-the-scheduler.py", bug: knownbug.Bug{ID: "tasks-12", Symptom: verdict, Soak: true}},
+	{command: "ops-6-restored-shards-cannot-be-reopened.py", bug: knownbug.Bug{ID: "ops-6", Symptom: verdict, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
+	{command: "store-2-standing-word-waits-for-a-hung-disk.py", realDisk: true, bug: knownbug.Bug{ID: "store-2", Symptom: verdict, Soak: true}},
+	{command: "store-3-standing-word-fails-with-a-rack-dark.py", realDisk: true, bug: knownbug.Bug{ID: "store-3", Symptom: verdict, Soak: true}},
+	{command: "shown-14-busy-customers-key-cannot-be-read.py", bug: knownbug.Bug{ID: "shown-14", Symptom: verdict, Soak: true}},
+	{command: "api-10-live-cells-orders-wait-for-a-dead-cell.py", bug: knownbug.Bug{ID: "api-10", Symptom: verdict, Soak: true}},
+	{command: "store-5-each-leader-keeps-its-largest-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-5", Symptom: verdict, Soak: true}},
+	{command: "store-9-a-copy-from-slow-disks-starts-over.py", realDisk: true, bug: knownbug.Bug{ID: "store-9", Symptom: verdict, Soak: true}},
+	{command: "store-4-snapshots-of-large-values-pass-their-rate.py", realDisk: true, bug: knownbug.Bug{ID: "store-4", Symptom: verdict, Soak: true}},
+	{command: "store-6-one-large-tag-is-split-again-and-again.py", realDisk: true, bug: knownbug.Bug{ID: "store-6", Symptom: verdict, Soak: true}},
+	{command: "store-7-two-large-tags-are-never-parted.py", realDisk: true, bug: knownbug.Bug{ID: "store-7", Symptom: verdict, Soak: true}},
+	{command: "shown-15-cell-that-starts-ahead-spoils-ids-and-holds.py", bug: knownbug.Bug{ID: "shown-15", Symptom: verdict, Soak: true}},
+
+	// Feeds and listings.
+	{command: "api-6-grpc-consumer-never-gets-past-a-neighbor.py", bug: knownbug.Bug{ID: "api-6", Symptom: verdict, Soak: true}},
+	{command: "api-2-running-consumer-gets-cursor-too-old.py", bug: knownbug.Bug{ID: "api-2", Symptom: verdict, Soak: true}},
+	{command: "fleetrec-8-new-cell-and-failover-end-every-cursor.py", bug: knownbug.Bug{ID: "fleetrec-8", Symptom: verdict, Soak: true}},
+	{command: "shown-13-dead-cell-holds-up-an-old-cursors-other-keys.py", bug: knownbug.Bug{ID: "shown-13", Symptom: verdict, Soak: true}},
+	{command: "api-4-one-dead-cell-holds-up-all-changes.py", bug: knownbug.Bug{ID: "api-4", Symptom: verdict, Soak: true}},
+	{command: "api-3-listing-stops-at-its-own-cursor.py", load: "holds", bug: knownbug.Bug{ID: "api-3", Symptom: verdict, Soak: true}},
+	{command: "ops-11-drop-of-a-shared-table-waits-for-a-lost-standby.py", bug: knownbug.Bug{ID: "ops-11", Symptom: verdict, Soak: true}},
+	{command: "shown-18-feed-halves-what-a-request-may-store.py", bug: knownbug.Bug{ID: "shown-18", Symptom: verdict, Soak: true}},
 
 	// Jobs.
+	{command: "tasks-10-schedule-stops-while-another-cell-is-down.py", bug: knownbug.Bug{ID: "tasks-10", Symptom: verdict, Soak: true}},
+	{command: "tasks-3-outage-runs-the-oldest-time-and-drops-the-latest.py", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, Soak: true}},
+	{command: "user-3-checkout-waits-for-its-teams-preemptible-tasks.py", bug: knownbug.Bug{ID: "user-3", Symptom: verdict, Soak: true}},
+	{command: "tasks-9-service-that-outgrew-its-room-never-shrinks.py", bug: knownbug.Bug{ID: "tasks-9", Symptom: verdict, Soak: true}},
+	{command: "known-62-lost-task-waits-for-a-preemptible-tasks-grace.py", bug: knownbug.Bug{ID: "known-62", Symptom: verdict, Soak: true}},
+	{command: "shop-13-new-cell-takes-services-out-of-a-region.py", bug: knownbug.Bug{ID: "shop-13", Symptom: verdict, Soak: true}},
+	{command: "tasks-18-silent-cell-slows-other-services-updates.py", bug: knownbug.Bug{ID: "tasks-18", Symptom: verdict, Soak: true}},
+	{command: "review-7203-job-wait-ends-at-one-overloaded-answer.py", bug: knownbug.Bug{ID: "review-7203", Symptom: verdict, Soak: true}},
+	{command: "tasks-14-one-jobs-secret-file-makes-nodes-unfit.py", bug: knownbug.Bug{ID: "tasks-14", Symptom: verdict, Soak: true}},
+	{command: "tasks-20-preemptible-job-never-fits-during-a-loan.py", bug: knownbug.Bug{ID: "tasks-20", Symptom: verdict, Soak: true}},
+	{command: "user-4-next-scheduled-run-hides-a-failed-runs-output.py", bug: knownbug.Bug{ID: "user-4", Symptom: verdict, Soak: true}},
+	{command: "user-8-each-scheduled-run-moves-the-time-of-its-version.py", bug: knownbug.Bug{ID: "user-8", Symptom: verdict, Soak: true}},
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 }

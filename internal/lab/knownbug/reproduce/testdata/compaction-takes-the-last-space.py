@@ -49,7 +49,7 @@ def free_mib(node: Json, token: str) -> int:
 def scene() -> Verdict:
     global stop
     f = Fleet()
-    f.up(1, "--memory=512MiB", "--log-size=128MiB", "--min-free-space=128MiB", "--no-disk-reserve=false", small=False)
+    f.up(1, "--ranges-per-node=2", "--memory=512MiB", "--log-size=128MiB", "--min-free-space=128MiB", "--no-disk-reserve=false", small=False)
     cell, token = list(nodes(f).values()), f.admin_token()
     keys = [f"old-{i}" for i in range(24)]
     for key in keys:

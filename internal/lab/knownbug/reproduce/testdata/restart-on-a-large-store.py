@@ -58,7 +58,16 @@ def pin(node: Json, cores: list[int]) -> None:
 
 def scene() -> Verdict:
     f = Fleet()
-    f.up(1, "--memory=1GiB", f"--cache-size={sys.argv[1]}", "--memtable-size=8MiB", "--log-size=128MiB", "--steady-after=2s", small=False)
+    f.up(
+        1,
+        "--ranges-per-node=2",
+        "--memory=1GiB",
+        f"--cache-size={sys.argv[1]}",
+        "--memtable-size=8MiB",
+        "--log-size=128MiB",
+        "--steady-after=2s",
+        small=False,
+    )
     cell = nodes(f).values()
     f.must("bench", "checkout", f"--preload={KEYS}", "--preload-size=1", "--items=1000", "--rate=1000", "--duration", "1s")
     cores = sorted(os.sched_getaffinity(0))

@@ -30,6 +30,11 @@ class NoScene(Exception):
     """The script could not set its scene, and so proves nothing."""
 
 
+def path(name: str) -> str:
+    """Names a file that is removed after the scene."""
+    return os.path.join(WORK, name)
+
+
 def say(*words: object) -> None:
     print(*words, flush=True)
 
@@ -50,6 +55,18 @@ def until(seconds: float, what: str, condition: Callable[[], T | None], pause: f
     if not value:
         raise NoScene(f"waited {seconds} s in vain for {what}")
     return value
+
+
+def need(value: T | None, what: str) -> T:
+    """Returns a value that the scene needs to be true."""
+    if not value:
+        raise NoScene("did not see " + what)
+    return value
+
+
+def faults(wrong: list[str]) -> Verdict:
+    """The verdict of a scene that lists what went wrong."""
+    return bool(wrong), "; ".join(wrong) or "nothing went wrong"
 
 
 def each(function: Callable[[T], R], items: Iterable[T], threads: int = 8) -> list[R]:
