@@ -63,6 +63,48 @@ func TestATaskThatIsSlowToStopNeverRunsTwice(t *testing.T) {
 	}
 }
 
+func TestSpreadingLeavesAStoppingTaskWithTheShardThatWaitsForIt(t *testing.T) {
+	s := newStory(t, "found 1 east west north", "pass 10s")
+	run := "run name: " + s.nameIn("east", "web") + ", kind: service, count: 4, cpu: 0.1, grace: 60s, command: [linger, 40s]"
+	s.expect(t, "starts on e1", run, "pass 3s")
+	s.expectNo(t, "ends on e1", "move east", "pass 3s", run+", spread: cells", "pass 30s")
+	s.expect(t, "ends on e1: stopped", "pass 10s")
+}
+
+// Operators give every kind of command while shards move, and while tasks that are slow to stop use their grace.
+func TestCommandsDuringMovesRunNoTaskTwice(t *testing.T) {
+	for seed := range 4 * *seeds {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			tr := newTrial(seed, t.Fatalf, func(string, ...any) {})
+			defer tr.close()
+			s := &story{world: tr.world}
+			service := func() string {
+				return fmt.Sprintf("run name: web, kind: service, count: %d, cpu: 0.1, spread: cells, grace: 60s, command: [linger, %s]",
+					1+tr.rand.IntN(16), pick(tr.world, []string{"5s", "25s", "50s"}))
+			}
+			s.play("pass 3s", service(), "pass 3s")
+			for range 30 {
+				switch at := pick(tr.world, tr.cells); tr.rand.IntN(8) {
+				case 0, 1:
+					if at = pick(tr.world, []*site{at, s.siteNamed(s.homeOf("web"))}); !at.cut {
+						s.play("move " + at.name)
+					}
+				case 2, 3, 4:
+					s.play(fmt.Sprint("scale web ", tr.rand.IntN(20)))
+				case 5:
+					s.play(pick(tr.world, []string{service(), service(), MethodRollBack + " web", "stop web"}))
+				default:
+					tr.disturb()
+				}
+				s.play("write e1 e2 e3 w1 w2 w3 n1 n2 n3")
+				tr.pass(time.Duration(tr.rand.ExpFloat64() * float64(4*time.Second)))
+			}
+			tr.check()
+		})
+	}
+}
+
 // TestFleetJobSeeds found this with seed 5.
 func TestAJobEndsThoughItsLastTaskStopsInTheCellThatItHasLeft(t *testing.T) {
 	for _, lastWord := range []string{"pass 0s", "write e1", "kill-leader east"} {

@@ -249,6 +249,9 @@ func (p *part) receive(tasks []Passed) {
 			// The wait is not stored, and the ledger outlasts a shard that is closed and opened again.
 			t.board().permits.Note(t.id(), passed.Wait, t.board().now)
 			t.set(passed.Task)
+			if t.Stopping { // An earlier release has passed it on. That shard then stops consenting to its last lease.
+				t.stoppedAt = t.board().now + job.LeaseWait
+			}
 			if t.State == queued {
 				t.board().meetClaim(t.demand())
 			}

@@ -105,3 +105,16 @@ func TestAPassedTaskWaitsForItsPermitsThoughItsShardIsOpenedAgain(t *testing.T) 
 		t.Error("the task was never granted again")
 	}
 }
+
+func TestATaskThatArrivesWhileStoppingWaitsOutALease(t *testing.T) {
+	_, handoff := dealt(t)
+	handoff.Items[0].Job.Head, handoff.Items[0].Tasks[0].In, handoff.Items[0].Tasks[0].Stopping = 2, 1, true
+	r := reopen(t, nil, 1, 0)
+	r.shard.Receive(handoff)
+	if r.pass(job.LeaseWait - TickEvery); r.shard.leases != 0 {
+		t.Error("the task started while its last run might be going")
+	}
+	if r.pass(3 * TickEvery); r.shard.leases != 1 {
+		t.Error("the task has not started after the wait")
+	}
+}

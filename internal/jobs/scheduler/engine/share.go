@@ -284,8 +284,9 @@ func (d *Shard) Deal(name string, cells []string, routes Routes) {
 	// A shard that is waiting has no task in line. Those of a new job can be dealt all the same, and are sent after the wait.
 	isNew := d.Waiting() && p.Serial > d.lastAtOpen
 	free := func(t *task) bool {
-		// A task may be waiting for its last permits, and takes that wait with it. It could not take a backoff.
-		awaitsPermits := t.line != nil && !d.Waiting() && t.retryAt <= d.board.now
+		// A task may be waiting for its last permits, and takes that wait with it. It could not take a backoff, nor the wait for a
+		// last run, which this shard keeps extending.
+		awaitsPermits := t.line != nil && !d.Waiting() && t.retryAt <= d.board.now && !t.Stopping
 		return t.ready() || awaitsPermits || isNew && t.here() && t.State == queued && t.wanted()
 	}
 	for _, t := range p.tasks {
@@ -303,6 +304,9 @@ func (d *Shard) Deal(name string, cells []string, routes Routes) {
 
 // pass gives a task that has no lease to another shard.
 func (t *task) pass(to ShardID) {
+	if t.Stopping {
+		panic("engine: a task is passed on while its last run may still be going")
+	}
 	t.board().dequeue(t)
 	if to != 0 {
 		t.part.addGuest(to)
