@@ -41,6 +41,7 @@ func (m *Member) readCheckpoint(_ context.Context, req adminapi.CheckpointReques
 	for _, c := range rows {
 		row := adminapi.DroppedWrite{Value: c.Row.Value, Deleted: c.Deleted, Version: int64(c.Row.Version)}
 		row.Table, row.Key = sharedtable.Unwrap(table, c.Key)
+		row.Incarnation = sharedtable.IncarnationOf(table, c.Key)
 		if described.Range.ID == cell.GroupRange {
 			row.Value = controller.WithoutSecrets(c.Key, row.Value)
 		}

@@ -80,7 +80,7 @@ func TestCommandsDuringMovesRunNoTaskTwice(t *testing.T) {
 			defer tr.close()
 			s := &story{world: tr.world}
 			service := func() string {
-				return fmt.Sprintf("run name: web, kind: service, count: %d, cpu: 0.1, spread: cells, grace: 60s, command: [linger, %s]",
+				return fmt.Sprintf("run name: web, kind: service, count: %d, cpu: 0.1, spread: cells, update: {parallel: 6}, grace: 60s, command: [linger, %s]",
 					1+tr.rand.IntN(16), pick(tr.world, []string{"5s", "25s", "50s"}))
 			}
 			s.play("pass 3s", service(), "pass 3s")

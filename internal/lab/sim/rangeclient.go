@@ -23,6 +23,9 @@ type rangeClient struct {
 	leaders map[*history]*machine // Who answered last, deposed or not.
 
 	relayedTo map[*machine]bool // The machines that this process reaches through a relay.
+
+	// sharedTable is set if the commands are for a shared table. They name the copies of its group.
+	sharedTable *fleet.SharedTable
 }
 
 var _ actor.World = (*rangeClient)(nil)
@@ -188,7 +191,14 @@ func (p *rangeCall) arrive(at *process) {
 			fleet.chronicle.Confirmed(keep.Covers, keep.Epoch, keep.Copied)
 		}
 	}
-	at.actorLoop.submit(p.cmd, func() func(kv.Result) {
+	cmd := p.cmd
+	if p.sharedTable != nil {
+		if _, found := resolveAlias(*p.sharedTable, &cmd, at); !found {
+			p.carry(p.to, p.site, 1, func() { p.hear(kv.Result{Code: kv.NotHome}) })
+			return
+		}
+	}
+	at.actorLoop.submit(cmd, func() func(kv.Result) {
 		arrived := g.now
 		return func(result kv.Result) {
 			encoded := kv.AppendResult(nil, &result)

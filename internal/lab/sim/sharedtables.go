@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
@@ -17,13 +18,20 @@ func (p *purchase) resolveAlias(cmd *kv.Command, m *machine) (restore func(kv.Re
 	if !known {
 		return nil, false
 	}
-	table, groupCopy, found := m.process.actorLoop.aliases.Resolve(shared.Alias(cmd.Table), p.list.Position)
-	if !found {
+	if restore, found = resolveAlias(shared, cmd, m.process); !found {
 		p.tally[aliasUnknown]++
+	}
+	return restore, found
+}
+
+// resolveAlias is the node's part. The command names a copy of the table's group.
+func resolveAlias(shared fleet.SharedTable, cmd *kv.Command, at *process) (restore func(kv.Result) kv.Result, found bool) {
+	table, groupCopy, found := at.actorLoop.aliases.Resolve(shared.Alias(cmd.Table), cmd.Position())
+	if !found {
 		return nil, false
 	}
 	cmd.Table, cmd.PurgesKnown, cmd.Ops = groupCopy, table.Purges, slices.Clone(cmd.Ops)
-	return sharedtable.Rewrite(cmd, sharedtable.Owner{Name: table.Name, Drops: table.Drops}), true
+	return sharedtable.Rewrite(cmd, table.Owner()), true
 }
 
 // What happens only in a fleet with shared tables.

@@ -44,6 +44,7 @@ var simulations = []simulation{
 	{"backfill-simulation", "TestBackfillSeeds", 2},
 	{"feed-simulation", "TestFeedSeeds", 3},
 	{"table-simulation", "TestTableSeeds", 2},
+	{"tenant-simulation", "TestTenantSeeds", 2},
 	{"restore-simulation", "TestRestoreSeeds", 3},
 	{"hasty-operator-simulation", "TestHastyOperatorSeeds", 5},
 	{"hasty-keeper-simulation", "TestHastyKeeperSeeds", 3},

@@ -34,7 +34,7 @@ type reader struct {
 	current     *log // The one that covers place.log.
 	settings    *Settings
 	rangeEpoch  uint64
-	sharedTable string
+	sharedTable string // Its stored name.
 	room        int
 	records     uint64 // The most that the page may have.
 	withheld    Withheld
@@ -49,7 +49,8 @@ func (ls *Logs) Read(cmd *kv.Command, withheld Withheld) (kv.Result, error) {
 	encoded := codec.NewReader(cmd.Ops[0].After)
 	r := reader{
 		place: readPlace(encoded), answer: answer{lossEpoch: ls.span.LossEpoch},
-		settings: &ls.settings, rangeEpoch: ls.epoch, sharedTable: cmd.SharedTable, room: pageSizeOf(&cmd.Ops[0]), withheld: withheld,
+		settings: &ls.settings, rangeEpoch: ls.epoch, room: pageSizeOf(&cmd.Ops[0]), withheld: withheld,
+		sharedTable: sharedtable.StoredName(cmd.SharedTable, cmd.SharedIncarnation),
 	}
 	hasCount := encoded.More()
 	var all bool
@@ -316,10 +317,11 @@ func (r *reader) wanted(record *record) ([]byte, error) {
 			return
 		}
 		if r.sharedTable != "" {
-			table, key, _ := sharedtable.ParseKey(c.Key)
-			if c.Key = key; string(table) != r.sharedTable {
+			key, ours := sharedtable.KeyIn(r.sharedTable, c.Key)
+			if !ours {
 				return
 			}
+			c.Key = key
 		}
 		kept.add(c)
 	})

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
 
 // A SharedTable has no spans or ranges of its own. Its keys are stored in a Table, its group, whose policy it has. See
@@ -28,6 +29,25 @@ type SharedTable struct {
 	// The record of a table that is Dropped stays, to outrank the older ones. Drops counts those of its name.
 	Dropped bool   `json:"dropped,omitempty"`
 	Drops   uint32 `json:"drops,omitempty"`
+
+	// Incarnation is a part of the table's stored keys. It is what Drops was when the table was created, or zero if that was
+	// before protocol 15.
+	Incarnation uint32 `json:"incarnation,omitempty"`
+}
+
+// Owner returns what a node needs to store the table's keys and request IDs.
+func (t SharedTable) Owner() sharedtable.Owner {
+	return sharedtable.Owner{Name: t.Name, Drops: t.Drops, Incarnation: t.Incarnation}
+}
+
+// HasDroppedTableOf reports whether a row is known to be of a shared table that has been dropped.
+func (m *Map) HasDroppedTableOf(storedTable string, storedKey []byte) bool {
+	if !sharedtable.IsGroup(storedTable) {
+		return false
+	}
+	name, _ := sharedtable.Unwrap(storedTable, storedKey)
+	record, incarnation := m.SharedRecord(name), sharedtable.IncarnationOf(storedTable, storedKey)
+	return incarnation < record.Incarnation || record.Dropped && incarnation == record.Incarnation
 }
 
 // A client names a table only by the ID that its routes give for a copy. For a shared table that is an alias: a high bit, the

@@ -169,6 +169,8 @@ type Command struct {
 	// SharedTable is not sent. A node sets it to the table's name if Table is a group of shared tables.
 	SharedTable string
 	PurgesKnown uint32 // With SharedTable: how many of its group's the node knows of. See sharedtable.Purge.
+
+	SharedIncarnation uint32 // With SharedTable. See sharedtable.StoredName.
 }
 
 // Internal returns a Control or Call command, which names a position outright.

@@ -21,12 +21,16 @@ func Salt(table string) uint64 {
 	return xxhash.Sum64String(table)
 }
 
-// An Owner is the shared table to which a request ID belongs, or zero for any other table. Drops counts the earlier tables of its
+// An Owner is the shared table to which a key or a request ID belongs, or zero for any other table. Drops counts the earlier tables of its
 // name, whose records outlive them. It is part of the disk format too.
 type Owner struct {
-	Name  string
-	Drops uint32
+	Name        string
+	Drops       uint32
+	Incarnation uint32
 }
+
+// StoredName returns what the table's stored keys begin with.
+func (o Owner) StoredName() string { return StoredName(o.Name, o.Incarnation) }
 
 // Stored returns the session under which the table stores a caller's ID.
 func (o Owner) Stored(session uint64) uint64 { return (session + uint64(o.Drops)) ^ Salt(o.Name) }
@@ -37,8 +41,8 @@ func (o Owner) Given(stored uint64) uint64 { return (stored ^ Salt(o.Name)) - ui
 // Rewrite turns a valid command for a shared table into one for its group, except for cmd.Table. It changes cmd.Ops in place.
 // If restore is not nil, the command's result must pass through it on its way to the client.
 func Rewrite(cmd *kv.Command, owner Owner) (restore func(kv.Result) kv.Result) {
-	table := owner.Name
-	cmd.SharedTable = table
+	table := owner.StoredName()
+	cmd.SharedTable, cmd.SharedIncarnation = owner.Name, owner.Incarnation
 	if !cmd.ID.IsZero() {
 		cmd.ID.Session = owner.Stored(cmd.ID.Session)
 	}
@@ -65,6 +69,19 @@ func Rewrite(cmd *kv.Command, owner Owner) (restore func(kv.Result) kv.Result) {
 	return nil
 }
 
+// AppendOps appends a command's operations as the first table of its name would store them. A request ID that is restored into
+// another incarnation must keep its fingerprint.
+func AppendOps(b []byte, cmd *kv.Command) []byte {
+	if cmd.SharedIncarnation == 0 {
+		return kv.AppendOps(b, cmd.Ops)
+	}
+	ops, rest := slices.Clone(cmd.Ops), len(StoredName(cmd.SharedTable, cmd.SharedIncarnation))
+	for i := range ops {
+		ops[i].Key = slices.Concat([]byte(cmd.SharedTable), ops[i].Key[rest:])
+	}
+	return kv.AppendOps(b, ops)
+}
+
 // restoreDetail corrects the key that the failure of an Add quotes.
 func restoreDetail(result kv.Result) kv.Result {
 	start := strings.IndexByte(result.Detail, '"')
@@ -81,7 +98,7 @@ func restoreDetail(result kv.Result) kv.Result {
 
 // A scan is what a client asked of a shared table.
 type scan struct {
-	table      string
+	table      string // Its StoredName.
 	acrossTags bool
 	prefix     []byte
 	limit      int
@@ -122,8 +139,8 @@ func (s scan) restore(page kv.Result) kv.Result {
 			}
 			break
 		}
-		table, key, ok := ParseKey(item.Key)
-		if !ok || string(table) != s.table || !bytes.HasPrefix(key, s.prefix) {
+		key, ok := KeyIn(s.table, item.Key)
+		if !ok || !bytes.HasPrefix(key, s.prefix) {
 			continue
 		}
 		if len(page.Items) == s.limit {
@@ -142,8 +159,8 @@ func (s scan) restore(page kv.Result) kv.Result {
 // which the client must not see.
 func (s scan) restoreCursor(cursor kv.Item) (_ kv.Item, more bool) {
 	rest, _ := kv.ParseSegment(cursor.Value)
-	switch table, key, ok := ParseKey(cursor.Key); {
-	case ok && string(table) == s.table:
+	switch key, ok := KeyIn(s.table, cursor.Key); {
+	case ok:
 		return kv.Item{Key: key, Value: cursor.Value}, true
 	case bytes.Compare(cursor.Key, s.lowest()) < 0: // This table's keys at the position are still to come.
 		return kv.Item{Value: cursor.Value}, true

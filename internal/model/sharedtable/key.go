@@ -8,6 +8,7 @@ package sharedtable
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -21,7 +22,21 @@ func GroupName(policy uint32) string { return fmt.Sprintf("%s%08x)", groupPrefix
 // IsGroup reports whether a stored table is a group of shared tables.
 func IsGroup(table string) bool { return strings.HasPrefix(table, groupPrefix) }
 
-// A stored key is its table's name, one of these bytes, and the rest. Clients route by the position of the key that they
+// incarnationMark comes between a name and its incarnation. No table's name has it.
+const incarnationMark = "~"
+
+// StoredName returns what a table's stored keys begin with. A group's feed, its retired copies and its backups outlast a table
+// that is dropped, so the next table of that name must not have the same. See fleet.SharedTable.Incarnation.
+//
+// A fleet runs out of numbers for shared tables before an incarnation needs more than the four digits for which keys have room.
+func StoredName(table string, incarnation uint32) string {
+	if incarnation == 0 {
+		return table
+	}
+	return table + incarnationMark + strconv.FormatUint(uint64(incarnation), 36)
+}
+
+// A stored key is its table's StoredName, one of these bytes, and the rest. Clients route by the position of the key that they
 // know, so each form keeps that position. They are part of the disk format.
 const (
 	formTagged  = ':' // KEY, which has a tag in braces.
@@ -30,8 +45,8 @@ const (
 )
 
 // AppendKey appends the key under which a table's key is stored.
-func AppendKey(b []byte, table string, key []byte) []byte {
-	b = append(b, table...)
+func AppendKey(b []byte, storedName string, key []byte) []byte {
+	b = append(b, storedName...)
 	if _, tagged := keyspace.BracedTag(key); tagged {
 		return append(append(b, formTagged), key...)
 	}
@@ -43,13 +58,36 @@ func AppendKey(b []byte, table string, key []byte) []byte {
 	return append(append(b, '}'), key...)
 }
 
-// ParseKey undoes AppendKey. The results alias stored.
+// ParseKey returns a stored key's table and key as users know them. The results alias stored.
 func ParseKey(stored []byte) (table, key []byte, ok bool) {
+	storedName, key, ok := splitKey(stored)
+	table, _, _ = bytes.Cut(storedName, []byte(incarnationMark))
+	return table, key, ok
+}
+
+// KeyIn undoes AppendKey. It reports false for a key of another table, even of an earlier one with the same name.
+func KeyIn(storedName string, stored []byte) (key []byte, ok bool) {
+	found, key, ok := splitKey(stored)
+	return key, ok && string(found) == storedName
+}
+
+// IncarnationOf returns the incarnation of a row's table. It is zero unless the stored table is a group.
+func IncarnationOf(storedTable string, storedKey []byte) uint32 {
+	if !IsGroup(storedTable) {
+		return 0
+	}
+	storedName, _, _ := splitKey(storedKey)
+	_, digits, _ := bytes.Cut(storedName, []byte(incarnationMark))
+	incarnation, _ := strconv.ParseUint(string(digits), 36, 32) // Zero if there are none.
+	return uint32(incarnation)
+}
+
+func splitKey(stored []byte) (storedName, key []byte, ok bool) {
 	i := bytes.IndexAny(stored, string(formTagged)+string(formWrapped)+string(formPlaced))
 	if i < 0 {
 		return nil, nil, false
 	}
-	table, key = stored[:i], stored[i+1:]
+	storedName, key = stored[:i], stored[i+1:]
 	switch stored[i] {
 	case formWrapped:
 		key, ok = keyspace.BracedTag(key)
@@ -58,7 +96,7 @@ func ParseKey(stored []byte) (table, key []byte, ok bool) {
 	default:
 		ok = true
 	}
-	return table, key, ok
+	return storedName, key, ok
 }
 
 // Unwrap returns a row's table and key as users know them. The stored table need not be a group.

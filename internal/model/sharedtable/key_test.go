@@ -35,3 +35,21 @@ func TestTheStoredFormsDoNotChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyBelongsToOneIncarnationOfItsName(t *testing.T) {
+	const last = 36*36*36*36 - 1
+	name, key := strings.Repeat("x", 63), []byte("k}")
+	incarnations := []uint32{0, 1, 36, last}
+	for _, written := range incarnations {
+		stored := AppendKey(nil, StoredName(name, written), key)
+		table, got := Unwrap(GroupName(1), stored)
+		if table != name || !bytes.Equal(got, key) || IncarnationOf(GroupName(1), stored) != written || len(stored)-len(key) > kv.MaxStoredKeySize-kv.MaxKeySize {
+			t.Errorf("%q is too long, or is read as %q in %q", stored, got, table)
+		}
+		for _, read := range incarnations {
+			if _, ok := KeyIn(StoredName(name, read), stored); ok != (read == written) {
+				t.Errorf("incarnation %d takes %q for its own: %v", read, stored, ok)
+			}
+		}
+	}
+}

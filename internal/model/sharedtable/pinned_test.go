@@ -10,6 +10,7 @@ func TestPinnedFormats(t *testing.T) {
 	f := golden.New(t)
 	defer f.Check()
 	f.Linef("group: %s", GroupName(1))
+	f.Linef("incarnation 37: %s", StoredName("table", 37))
 	for _, key := range []string{"{tag}key", "key", "k}ey"} {
 		stored := AppendKey(nil, "table", []byte(key))
 		f.Linef("%s: %+q", key, stored)

@@ -163,7 +163,7 @@ func (r *Restore) planTable(spec adminapi.TableSpec) (err error) {
 	}
 	inBackup := spec.Name
 	spec = spec.Named(r.options.nameOf(inBackup))
-	spec.Group, spec.Drops = "", 0
+	spec.Group, spec.Drops, spec.Incarnation = "", 0, 0
 	if r.layout.Alone {
 		spec.Spans = ""
 	}
@@ -198,7 +198,7 @@ func (r *Restore) planTable(spec adminapi.TableSpec) (err error) {
 
 // keepPolicy returns the fleet's policy for a table, and mentions it if the backup has another.
 func (r *Restore) keepPolicy(existing, inBackup adminapi.TableSpec) adminapi.TableSpec {
-	inBackup.Spans, inBackup.Group, inBackup.Drops = existing.Spans, existing.Group, existing.Drops
+	inBackup.Spans, inBackup.Group, inBackup.Drops, inBackup.Incarnation = existing.Spans, existing.Group, existing.Drops, existing.Incarnation
 	if !r.Resumes && fmt.Sprint(existing) != fmt.Sprint(inBackup) {
 		r.options.Notice(fmt.Sprintf("Table %s exists, and keeps its own policy in place of the backup's.", existing.Name))
 	}

@@ -17,16 +17,18 @@ import (
 type destinations struct {
 	tables map[string]adminapi.TableSpec
 	salted map[uint64]sharedtable.Owner // The backup's shared tables, by sharedtable.Salt.
+
+	incarnations map[string]uint32 // In the backup.
 }
 
 func (r *Restore) destinationsIn(l Layout) (destinations, error) {
-	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]sharedtable.Owner{}}
+	to := destinations{tables: map[string]adminapi.TableSpec{}, salted: map[uint64]sharedtable.Owner{}, incarnations: map[string]uint32{}}
 	for _, spec := range r.Manifest.Tables {
 		i := indexOf(l.Tables, r.options.nameOf(spec.Name))
 		if i < 0 {
 			return to, adminapi.Errorf(adminapi.Refused, CodeUnavailable, "the fleet no longer lists table %s", r.options.nameOf(spec.Name))
 		}
-		to.tables[spec.Name] = l.Tables[i]
+		to.tables[spec.Name], to.incarnations[spec.Name] = l.Tables[i], spec.Incarnation
 		if spec.Group != "" {
 			to.salted[sharedtable.Salt(spec.Name)] = ownerOf(spec)
 		}
@@ -38,7 +40,7 @@ func ownerOf(spec adminapi.TableSpec) sharedtable.Owner {
 	if spec.Group == "" {
 		return sharedtable.Owner{}
 	}
-	return sharedtable.Owner{Name: spec.Name, Drops: spec.Drops}
+	return sharedtable.Owner{Name: spec.Name, Drops: spec.Drops, Incarnation: spec.Incarnation}
 }
 
 // partsIn returns the parts of a layout that store the tables.
@@ -48,7 +50,7 @@ func (to destinations) partsIn(l Layout) []Part {
 }
 
 // sort returns some rows of a stored table as they are to be stored, by the table that takes them. It leaves out the rows of a
-// shared table that the backup does not list, which its fleet had forgotten, and those that say whether a shard is open or durable.
+// shared table that the backup does not list, which its fleet had forgotten or dropped, and those that say whether a shard is open or durable.
 func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]eval.Keyed {
 	sorted := map[string][]eval.Keyed{}
 	for _, row := range rows {
@@ -62,11 +64,11 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 			}
 			continue
 		}
-		var name string
-		name, row.Key = sharedtable.Unwrap(storedTable, row.Key)
+		name, key := sharedtable.Unwrap(storedTable, row.Key)
 		spec, listed := to.tables[name]
-		if spec.Group != "" {
-			row.Key = sharedtable.AppendKey(nil, spec.Name, row.Key)
+		listed = listed && sharedtable.IncarnationOf(storedTable, row.Key) == to.incarnations[name]
+		if row.Key = key; spec.Group != "" {
+			row.Key = sharedtable.AppendKey(nil, ownerOf(spec).StoredName(), key)
 		}
 		if listed && (spec.Shards == 0 || !inventory.IsGateKey(row.Key)) {
 			sorted[spec.StoredIn()] = append(sorted[spec.StoredIn()], row)

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -108,13 +109,24 @@ func (d *draft) createSharedTable(table fleet.Table) error {
 		policy += " keeper"
 	}
 	group.Name = sharedtable.GroupName(uint32(xxhash.Sum64String(policy)))
+	record := d.Map.SharedRecord(table.Name)
+	if release.IsActive(release.Protocol15) {
+		record.Incarnation = record.Drops
+	} else if record.Drops > 0 && (group.Feed.On() || slices.ContainsFunc(d.Map.Spans, keepsSharedWrites)) {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotFinalized, "the upgrade is not finalized, so a feed or a salvage would show the dropped table %s as the new one", table.Name).
+			Advise("Run `cellstone upgrade finalize`, or add --spans own.")
+	}
 	if err := d.ensureTable(group); err != nil {
 		return err
 	}
-	record := d.Map.SharedRecord(table.Name)
 	record.Group, record.Dropped, record.Unwitnessed = group.Name, false, true
 	d.putSharedTable(renumbered(record, used), "created")
 	return nil
+}
+
+// keepsSharedWrites reports whether a span is a group's, and has writes that await a salvage.
+func keepsSharedWrites(s fleet.Span) bool {
+	return sharedtable.IsGroup(s.Table) && len(s.RetiredCopies)+len(s.RetiredLogs) > 0
 }
 
 // drawnNumber returns one of a name's numbers, counting from 1. It is a hash, so that the table of a directory that has

@@ -54,8 +54,16 @@ func (e *Manager) retiredLogsFrom(cursor fleet.SalvageCursor) (logs []retiredLog
 	return logs
 }
 
-// salvageAll serves fleet.MethodSalvage. It lists the retired copies, and then the retired logs.
+// salvageAll serves fleet.MethodSalvage. It leaves out the shared tables that have been dropped, since no purge reaches what is retired.
 func (e *Manager) salvageAll(t *actor.Task, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
+	page, err := e.salvagePage(t, cursor)
+	dropped := func(w fleet.DroppedWrite) bool { return e.fleet.HasDroppedTableOf(w.Table, w.Key) }
+	page.Writes, page.MaybeDeleted = slices.DeleteFunc(page.Writes, dropped), slices.DeleteFunc(page.MaybeDeleted, dropped)
+	return page, err
+}
+
+// salvagePage lists the retired copies, and then the retired logs.
+func (e *Manager) salvagePage(t *actor.Task, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
 	if cursor.InLog {
 		return e.salvageLog(t, cursor)
 	}

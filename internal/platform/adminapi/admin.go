@@ -229,6 +229,9 @@ type TableSpec struct {
 	// Drops is set like Group, and counts the earlier shared tables of its name. A restore needs it to read the table's request IDs.
 	Drops uint32 `json:"drops,omitempty"`
 
+	// Incarnation is set like Group, and is a part of the table's stored keys. See sharedtable.StoredName.
+	Incarnation uint32 `json:"incarnation,omitempty"`
+
 	// Only the table of an inventory's carts has these. See InventorySpec. A restore also asks for the tables of RestoredCells
 	// when it creates a per-cell table.
 	Shards        int                `json:"shards,omitempty"`

@@ -2,6 +2,9 @@ package adminapi
 
 import "github.com/cellstone/cellstone/internal/model/release"
 
+// CodeNotFinalized refuses a request that needs a format which the fleet has yet to activate.
+const CodeNotFinalized = "upgrade_not_finalized"
+
 // The methods of a rolling upgrade.
 var (
 	MethodUpgradeStatus = Declare[None, Upgrade]("upgrade-status", NeedLook)

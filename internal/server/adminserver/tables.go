@@ -59,7 +59,8 @@ func tablesOf(m *fleet.Map) []adminapi.TableSpec {
 	for _, t := range m.SharedTables {
 		if group, _ := m.StoredIn(t.Name); group.Name == t.Group {
 			spec := directory.SpecOf(group)
-			spec.Name, spec.Spans, spec.Group, spec.Drops = t.Name, adminapi.SpansShared, t.Group, t.Drops
+			spec.Name, spec.Spans = t.Name, adminapi.SpansShared
+			spec.Group, spec.Drops, spec.Incarnation = t.Group, t.Drops, t.Incarnation
 			tables = append(tables, spec)
 		}
 	}

@@ -19,7 +19,7 @@ func (s *session) resolveAlias(cmd *kv.Command) (restore func(kv.Result) kv.Resu
 		return nil, false
 	}
 	cmd.Table, cmd.PurgesKnown = groupCopy, table.Purges
-	return sharedtable.Rewrite(cmd, sharedtable.Owner{Name: table.Name, Drops: table.Drops}), true
+	return sharedtable.Rewrite(cmd, table.Owner()), true
 }
 
 // A restoringCaller gives a shared table's client the keys that it knows.

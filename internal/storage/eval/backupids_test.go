@@ -146,7 +146,9 @@ func takeIn(table sharedtable.Owner, id string) kv.Command {
 func TestARestoredOwnIDIsNotAppliedAgainWhicheverTableTakesIt(t *testing.T) {
 	var unshared sharedtable.Owner
 	orders, again, other := sharedtable.Owner{Name: "orders"}, sharedtable.Owner{Name: "orders", Drops: 2}, sharedtable.Owner{Name: "copy", Drops: 1}
+	third := sharedtable.Owner{Name: "orders", Drops: 3, Incarnation: 3}
 	for _, c := range []struct{ from, to sharedtable.Owner }{
+		{orders, third}, {third, orders}, {third, third}, {third, other},
 		{orders, orders}, {orders, again}, {again, orders}, {orders, other}, {again, unshared}, {unshared, again},
 	} {
 		source := newRig(t)

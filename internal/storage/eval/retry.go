@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
 
 // maxSkew is how far ahead of a leader's clock a request ID may be born.
@@ -53,7 +54,7 @@ func (f *freshness) note(id kv.RequestID) {
 type fingerprint uint64
 
 func (e *Evaluator) fingerprint(cmd *kv.Command) fingerprint {
-	e.scratch = kv.AppendOps(e.scratch[:0], cmd.Ops)
+	e.scratch = sharedtable.AppendOps(e.scratch[:0], cmd)
 	return fingerprint(xxhash.Sum64(e.scratch))
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -133,6 +134,12 @@ func (s *nodeSalvage) addDropped(ctx context.Context, c adminapi.Checkpoint, lis
 	unreadable := func(err error) error {
 		return classify(err).advise("Table %s could not be read. --all lists the rows without comparing them, and finds no deletes.", c.Table)
 	}
+	var tables map[string]uint32
+	if s.compares(c) {
+		if tables, err = s.tablesOf(ctx, c); err != nil {
+			return unreadable(err)
+		}
+	}
 	req, keys := s.request, checkpointKeys{}
 	req.ID = c.ID
 	var page adminapi.CheckpointPage
@@ -141,6 +148,7 @@ func (s *nodeSalvage) addDropped(ctx context.Context, c adminapi.Checkpoint, lis
 			return err
 		}
 		if s.compares(c) {
+			page.Rows = slices.DeleteFunc(page.Rows, func(row adminapi.DroppedWrite) bool { return row.Incarnation < tables[row.Table] })
 			keys.add(page.Rows)
 			if page.Rows, err = withoutKept(ctx, store, page.Rows); err != nil {
 				return unreadable(err)
@@ -151,11 +159,7 @@ func (s *nodeSalvage) addDropped(ctx context.Context, c adminapi.Checkpoint, lis
 	if !s.compares(c) {
 		return nil
 	}
-	tables, err := s.tablesOf(ctx, c)
-	if err != nil {
-		return unreadable(err)
-	}
-	deletes, err := keys.lacking(ctx, store, tables, kv.Segment{First: page.First, Last: page.Last})
+	deletes, err := keys.lacking(ctx, store, slices.Sorted(maps.Keys(tables)), kv.Segment{First: page.First, Last: page.Last})
 	if err != nil {
 		return unreadable(err)
 	}
@@ -163,18 +167,19 @@ func (s *nodeSalvage) addDropped(ctx context.Context, c adminapi.Checkpoint, lis
 	return nil
 }
 
-// tablesOf returns the names under which clients read a checkpoint's table. A group of shared tables has many.
-func (s *nodeSalvage) tablesOf(ctx context.Context, c adminapi.Checkpoint) (names []string, _ error) {
+// tablesOf returns the names under which clients read a checkpoint's table, with their incarnations. A group of shared tables has many.
+func (s *nodeSalvage) tablesOf(ctx context.Context, c adminapi.Checkpoint) (map[string]uint32, error) {
 	if !sharedtable.IsGroup(c.Table) {
-		return []string{c.Table}, nil
+		return map[string]uint32{c.Table: 0}, nil
 	}
 	all, err := s.target.Tables(ctx)
+	tables := map[string]uint32{}
 	for _, table := range all {
 		if table.Group == c.Table {
-			names = append(names, table.Name)
+			tables[table.Name] = table.Incarnation
 		}
 	}
-	return names, err
+	return tables, err
 }
 
 // withoutKept returns the rows that their tables lack, or have otherwise.

@@ -213,6 +213,9 @@ func droppedFields(dropped []adminapi.DroppedWrite) []fields {
 		if !w.Expires.IsZero() {
 			writes[i]["expires"] = w.Expires
 		}
+		if w.Incarnation != 0 {
+			writes[i]["incarnation"] = w.Incarnation
+		}
 	}
 	return writes
 }
