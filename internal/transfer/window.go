@@ -1,10 +1,11 @@
 package transfer
 
 import (
-	"cmp"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/transfer/rowfile"
 )
 
@@ -39,7 +40,7 @@ type window struct {
 	keys    map[string]bool
 	bytes   int
 	limit   int
-	failure error // The first.
+	failure error // The first whose outcome is unknown, or else the first.
 
 	quickest   map[string]time.Duration // For each cell.
 	lastAnswer time.Time
@@ -114,7 +115,9 @@ func (w *window) mayRetry() bool {
 func (w *window) fail(row rowfile.Row, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.failure = cmp.Or(w.failure, err)
+	if w.failure == nil || errors.Is(err, client.ErrUnknown) && !errors.Is(w.failure, client.ErrUnknown) {
+		w.failure = err
+	}
 	w.leave(row)
 }
 
@@ -124,7 +127,7 @@ func (w *window) leave(row rowfile.Row) {
 	w.changed.Signal()
 }
 
-// drain waits for every write, and returns the first failure.
+// drain waits for every write, and returns the failure that says most.
 func (w *window) drain() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()

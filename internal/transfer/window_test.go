@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/transfer/rowfile"
 )
@@ -43,4 +44,18 @@ func TestRefusalsEndAnImportOnlyWhenNothingIsAnswered(t *testing.T) {
 			t.Error("it goes on for ever")
 		}
 	})
+}
+
+func TestAWriteThatMayHaveTakenEffectOutranksEveryRefusal(t *testing.T) {
+	refused, unknown := &client.Error{Outcome: client.ErrRefused}, &client.Error{Outcome: client.ErrUnknown}
+	w, failures := newWindow(false), []error{refused, unknown, refused}
+	for i := range failures {
+		w.enter(rowfile.Row{Key: strconv.Itoa(i)})
+	}
+	for i, err := range failures {
+		w.fail(rowfile.Row{Key: strconv.Itoa(i)}, err)
+	}
+	if err := w.drain(); err != error(unknown) {
+		t.Errorf("the import ended with %v", err)
+	}
 }

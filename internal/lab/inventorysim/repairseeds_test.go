@@ -128,7 +128,7 @@ func TestALateWriteOfARepairMakesNoUnits(t *testing.T) {
 		st.requireCode("", errorIn(st.inv.Repair(d, d.list, false)))
 		st.requireCode("", st.repair(st.driver(), false))
 		st.requireCode("", st.buy(east, mugs(6)))
-		st.deliver(home, *d.delayed, func(kv.Result) {})
+		st.deliver(home, *d.delayed, func() {}, func(kv.Result) {})
 		st.requireCode(inventory.SoldOut, st.buy(west, mugs(5)))
 	})
 }

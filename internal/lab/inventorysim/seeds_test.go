@@ -237,14 +237,17 @@ func (s *sale) shop(inv *inventory.Inventory, d driver) {
 	default:
 		c = pick(s.world, all...)
 	}
+	d.audit = s.auditCall(c)
 	switch s.dice.IntN(10) {
 	case 0, 1, 2:
 		lines := pick(s.world, c.lines, s.randomLines())
-		s.write("hold", c, lines, func() (inventory.Cart, error) { return inv.Hold(d, c.id, lines, s.upTo(2*time.Second)) })
+		s.write("hold", c, lines, func() (inventory.Cart, error) { return d.audit.end(inv.Hold(d, c.id, lines, s.upTo(2*time.Second))) })
 	case 3:
 		c.cancelSent = true
 		waited, sealed := c.waited, c.record.Sealed
-		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) { return inv.Cancel(d, c.id, false, c.countOrder(-1)...) })
+		answer, ok := s.write("cancel", c, nil, func() (inventory.Cart, error) {
+			return d.audit.end(inv.Cancel(d, c.id, false, c.countOrder(-1)...))
+		})
 		c.refunded = c.refunded || ok && waited
 		if ok && sealed && !answer.Duplicate {
 			s.seen["cancel of a sealed order"]++
@@ -278,7 +281,7 @@ func (s *sale) write(what string, c *cart, lines []inventory.Line, call func() (
 func (s *sale) place(inv *inventory.Inventory, d driver, c *cart, lines []inventory.Line, waitRemote bool) bool {
 	before, lossEpoch := *c, s.shard(c.shard).role.LossEpoch
 	answer, ok := s.write("place", c, lines, func() (inventory.Cart, error) {
-		return inv.Place(d, c.id, lines, c.order, waitRemote, c.countOrder(1)...)
+		return d.audit.end(inv.Place(d, c.id, lines, c.order, waitRemote, c.countOrder(1)...))
 	})
 	if !ok {
 		return false

@@ -132,7 +132,8 @@ func (w *world) span(table inventory.Table, tag string) *span {
 func (w *world) shard(s inventory.Shard) *span { return w.span(inventory.Carts, s.String()) }
 
 // send takes a command to its span, through the network's faults. It calls done once, within the command's timeout.
-func (w *world) send(table inventory.Table, cmd kv.Command, done func(kv.Result)) {
+// It calls applied if the command takes effect, but not for a copy that the network makes.
+func (w *world) send(table inventory.Table, cmd kv.Command, applied func(), done func(kv.Result)) {
 	if err := cmd.Validate(); err != nil || cmd.Timeout <= 0 {
 		w.failf("a command with a timeout of %v is invalid: %v", cmd.Timeout, err)
 	}
@@ -157,22 +158,22 @@ func (w *world) send(table inventory.Table, cmd kv.Command, done func(kv.Result)
 	case w.chance(w.faultRate): // It is lost.
 	case w.chance(w.faultRate): // The connection breaks, and the request may still arrive.
 		w.after(w.upTo(20*ms), func() { answer(kv.Result{Code: kv.Interrupted}) })
-		w.after(w.upTo(pick(w, 50*ms, time.Second, longestDelay)), func() { w.deliver(s, cmd, func(kv.Result) {}) })
+		w.after(w.upTo(pick(w, 50*ms, time.Second, longestDelay)), func() { w.deliver(s, cmd, applied, func(kv.Result) {}) })
 	case w.chance(w.faultRate):
-		w.after(w.upTo(pick(w, time.Second, longestDelay)), func() { w.deliver(s, cmd, reply) })
+		w.after(w.upTo(pick(w, time.Second, longestDelay)), func() { w.deliver(s, cmd, applied, reply) })
 	default:
-		w.after(w.upTo(20*ms), func() { w.deliver(s, cmd, reply) })
+		w.after(w.upTo(20*ms), func() { w.deliver(s, cmd, applied, reply) })
 	}
 	if w.chance(2 * w.faultRate) {
 		w.checker.noteRepeat(cmd)
-		w.after(w.upTo(pick(w, 100*ms, longestDelay)), func() { w.deliver(s, cmd, func(kv.Result) {}) })
+		w.after(w.upTo(pick(w, 100*ms, longestDelay)), func() { w.deliver(s, cmd, func() {}, func(kv.Result) {}) })
 	}
 }
 
 // longestDelay is far more than a shard keeps a finished cart.
 const longestDelay = 12 * time.Second
 
-func (w *world) deliver(s *span, cmd kv.Command, reply func(kv.Result)) {
+func (w *world) deliver(s *span, cmd kv.Command, applied func(), reply func(kv.Result)) {
 	if w.now < w.silent[s] {
 		return
 	}
@@ -183,6 +184,9 @@ func (w *world) deliver(s *span, cmd kv.Command, reply func(kv.Result)) {
 	}
 	if w.logf != nil {
 		w.tracef("%s: %s: %v at %d", s.name, describe(cmd), result.Code, result.FailedOp)
+	}
+	if result.Code == kv.OK {
+		applied()
 	}
 	if s.writes != before {
 		w.checker.check()
@@ -223,6 +227,7 @@ type driver struct {
 	task     *actor.Task
 	deadline time.Duration
 	reads    map[string]kv.Result // Only for a mistake.
+	audit    *callAudit           // Only for a shopper.
 }
 
 // call returns the driver for one call.
@@ -232,7 +237,7 @@ func (w *world) call(process, task *actor.Task) driver {
 
 func (d driver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
 	exec := func(cmd kv.Command) kv.Result {
-		return actor.Await(d.task, func(done func(kv.Result)) { d.w.send(table, cmd, done) })
+		return actor.Await(d.task, func(done func(kv.Result)) { d.w.send(table, cmd, func() { d.audit.noteApplied(cmd) }, done) })
 	}
 	return d.w.mistake.exec(table, cmd, d.reads, exec)
 }

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ type Cart struct {
 }
 
 // Hold takes the units of some lines for a time. For a cart that is held already, it replaces the lines and renews the hold.
+// If its answer is lost and the cart changes meanwhile, it ends as Unknown.
 func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Duration) (Cart, error) {
 	lines, err := checkLines(lines)
 	switch {
@@ -34,7 +36,7 @@ func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Durat
 		return Cart{}, failf(BadRequest, "a hold lasts for more than 0 and at most %v, not %v", MaxHold, holdFor)
 	}
 	term := &term{from: d.Wall(), length: holdFor}
-	return inv.begin(d).update(id, change{likelyNew: true, term: term, apply: func(old Record) (Record, error) {
+	return inv.begin(d).update(id, change{likelyNew: true, overwrites: true, term: term, apply: func(old Record) (Record, error) {
 		if old.State == Placed && slices.Equal(old.Lines, lines) {
 			return old, nil
 		}
@@ -63,15 +65,20 @@ func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, wai
 		if len(lines) == 0 {
 			next.Lines = old.Lines
 		}
+		byThisCall := old.PlacedAt == now // An attempt whose answer was lost has placed it.
 		switch {
-		case old.State == Placed && slices.Equal(old.Lines, next.Lines) && old.wasPlacedWith(order) && old.keys == digest:
+		case (old.State == Placed || byThisCall) && slices.Equal(old.Lines, next.Lines) && old.wasPlacedWith(order) && old.keys == digest:
 			return old, nil
 		case old.State == 0 && len(lines) == 0:
 			return old, failf(BadRequest, "cart %v holds nothing, so give its lines", id)
 		}
 		return next, checkUnfinished(id, old)
 	}
-	return c.update(id, ch)
+	cart, err := c.update(id, ch)
+	if cart.State == Canceled { // The caller gets the answer that was lost. The cancel came after it.
+		cart.Record = Record{State: Placed, Lines: cart.Lines, Order: order, PlacedAt: now, Version: now, Waited: cart.Waited}
+	}
+	return cart, err
 }
 
 func checkUnfinished(id CartID, r Record) error {
@@ -79,6 +86,9 @@ func checkUnfinished(id CartID, r Record) error {
 	case Placed:
 		return failf(CartIDReused, "cart %v was placed with other lines, another order or other keys; use a new id", id)
 	case Canceled, Expired:
+		if r.PlacedAt != 0 {
+			return failf(CartEnded, "cart %v was placed by an earlier call, and has since been canceled; use a new id", id)
+		}
 		return failf(CartEnded, "cart %v is %v; use a new id", id, r.State)
 	}
 	return nil
@@ -158,6 +168,14 @@ type storedCart struct {
 
 // survivesFailover reports whether the cart is an order that a failover may be unable to drop, though it could drop a change.
 func (s storedCart) survivesFailover() bool { return s.Waited || s.Sealed && s.PlacedAt != 0 }
+
+// isSame reports whether no caller has changed the cart between two readings.
+func (s storedCart) isSame(other storedCart) bool {
+	if s.PlacedAt != 0 { // A seal or a move to the archive changes an order's row, and not its version.
+		return s.Version == other.Version
+	}
+	return s.tooOld == other.tooOld && bytes.Equal(s.row.Value, other.row.Value)
+}
 
 // asFound is the condition of a write that follows from the cart. It is not enough that the row of an archived one is still
 // absent: another caller may have changed it meanwhile, and that change may have been archived too.

@@ -51,7 +51,8 @@ func (c Code) Outcome() kv.Outcome {
 	return kv.Invalid
 }
 
-// isPermanent reports whether the code comes from a row that also stops every late attempt of the same call.
+// isPermanent reports whether the code comes from a row that also stops every late attempt of the same call. The row would
+// show an earlier attempt too, except that of a change which overwrites. An update ends that as Unknown before it comes to such a code.
 func (c Code) isPermanent() bool {
 	return c == CartEnded || c == OrderFinal || c == CartIDReused || c == RequestIDReused
 }

@@ -65,14 +65,16 @@ func (inv *Inventory) ImportStock(d Driver, lines []Line, requestID string) (dup
 func (c call) claimImport(requestID string, claim []byte) (first []byte, _ error) {
 	op := kv.Op{Kind: kv.Put, Key: importKey(requestID), If: kv.Condition{Test: kv.IfAbsent}, Value: claim, TTL: RequestLifetime}
 	var result kv.Result
+	var claimed doubt
 	err := c.patiently(func() (err error) {
 		result, err = c.exec(Items, c.protected(op))
+		claimed.note(err)
 		return err
 	})
 	if result.Code == kv.ConditionFailed {
 		return result.Items[0].Value, err
 	}
-	return claim, err
+	return claim, claimed.qualify(err)
 }
 
 // addAll goes on past an item that can never be added. Every repeat would otherwise stop at it, and nothing could add just the rest.

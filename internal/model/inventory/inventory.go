@@ -169,17 +169,19 @@ func (c call) persist(attempt func() error) error {
 // A doubt remembers that a write which the caller asked for may have taken effect, or may yet.
 type doubt bool
 
-func (d *doubt) note(err error) {
+// note takes the error of such a write, and reports whether its outcome is unknown.
+func (d *doubt) note(err error) (unknown bool) {
 	if e, ok := errors.AsType[*Error](err); ok && e.Cause.Outcome() == kv.Unknown {
-		*d = true
+		*d, unknown = true, true
 	}
+	return unknown
 }
 
 // qualify turns an error that promises that nothing has changed into Unknown, unless it also shows that the write in
-// doubt can never take effect.
+// doubt has not taken effect, and never can.
 func (d doubt) qualify(err error) error {
 	e, ok := errors.AsType[*Error](err)
-	if !ok || !bool(d) || e.Code.isPermanent() {
+	if !ok || !bool(d) || e.Code == Unknown || e.Code.isPermanent() {
 		return err
 	}
 	return &Error{Code: Unknown, Cause: e.Cause, Detail: e.Detail + "; repeat the call with the same id to learn whether it took effect"}

@@ -19,7 +19,7 @@ type change struct {
 	finishes   bool // It is an order or a cancel, and so goes ahead of new carts.
 	takesHeld  bool // It is an order that gives no lines.
 	revises    bool // It may change an order.
-	overwrites bool // A repeat could undo another caller's change.
+	overwrites bool // A later change may leave no sign of this one, and a repeat would undo that change.
 
 	term *term // Of a hold. It may change between attempts.
 
@@ -49,9 +49,10 @@ type update struct {
 	credits []credit    // Fetched units, which the next write receives.
 	demand  demand
 	doubt   doubt
-	base    kv.Version // Of the order that the last write was to replace.
 	fetched bool
 	answer  Cart
+
+	unanswered *storedCart // What a write that got no answer was to replace.
 }
 
 // update is the only code that writes a cart, apart from expiry, archiving and replay.
@@ -116,6 +117,8 @@ func (u *update) attempt() error {
 	case guessed && (err != nil || duplicate): // No write would check the guess.
 		u.old = nil
 		return errChanged
+	case u.overwrites && u.unanswered != nil && (err != nil || !duplicate) && !old.isSame(*u.unanswered):
+		return failf(Unknown, "a write got no answer, and cart %v has changed since, so it may have taken effect; read the cart", u.id)
 	case CodeOf(err) == CartNotFound:
 		return err
 	case old.State == 0 && old.tooOld:
@@ -126,14 +129,11 @@ func (u *update) attempt() error {
 		return cmp.Or(u.mayShow(old), err)
 	case u.durable && u.takesHeld && !duplicate:
 		return errNeedsLines
-	case u.overwrites && bool(u.doubt) && !duplicate && u.base != 0 && u.base != old.Version:
-		return failf(VersionChanged, "another call has changed order %v meanwhile", u.id)
 	}
 	u.answer = Cart{ID: u.id, Record: next, Duplicate: duplicate, Fetched: u.fetched}
 	revisionWaits := u.revises && old.survivesFailover() && !u.layout.NoStandby
 	switch {
 	case !u.answer.Duplicate:
-		u.base = old.Version
 		return u.write(old, next, value, waits, waits || revisionWaits)
 	case old.row.Found && (waits || revisionWaits): // What the archive has is safe.
 		return u.awaitStandby(old, waits)
@@ -198,7 +198,10 @@ func (u *update) write(old storedCart, next Record, value []byte, needsStandby, 
 	if firstKey < firstLine && (result.Code == kv.NotANumber || result.Code == kv.Overflow) {
 		return &Error{Code: Rejected, Cause: result.Code, Detail: result.Detail} // The shop's own key is no counter.
 	}
-	if u.doubt.note(err); err != nil {
+	if err != nil {
+		if u.doubt.note(err) {
+			u.unanswered = &old
+		}
 		return err
 	}
 	credits := u.credits
