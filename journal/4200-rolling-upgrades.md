@@ -30,6 +30,6 @@ With the gate taken out of that build, old nodes halt and the drill fails. That 
 
 - A finalization waits for every node. At 30 failures a day, an operator must first remove the dead ones. Letting a dead node catch up later is nearly safe, since the hello shuts it out,
   but a paused node can wake with its old connections open.
-- A new fleet starts at its build's oldest protocol. If a founder began at the newest, a directory that was founded again with a newer build would finalize an existing fleet unasked.
+- A new fleet starts at its build's oldest protocol. If a founder began at the newest, a directory that was founded again with a newer build would finalize an existing fleet unasked. [8002](8002-a-new-fleet-starts-at-the-newest-protocol.md) has replaced this.
 - A node that is restored from before the fence, and run with the new build, may fetch new formats in the moment before it hears its first hello or report.
   If it is then started with the old build, that disk is as good as lost. Its peers refuse it.

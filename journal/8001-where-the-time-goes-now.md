@@ -1,0 +1,7 @@
+# Where the festival's time goes now
+
+## The questions, written before each loan of machines
+One machine is full at 200,000 writes/s ([6760](6760-the-festival-at-full-rate.md)), so only separate machines can answer these.
+
+1. A rehearsal on eleven small machines: do the schedule of faults and the measurements work, so that no time at full size is spent on them?
+2. With the changes to admission, the client, rounds, placement and streams, what rate is served whole for three minutes, through a power loss and a limping machine? What binds next?
