@@ -43,6 +43,7 @@ func TestReleasedFoldersOpenWhole(t *testing.T) {
 		"8ccf7e51/checkpoints", "8ccf7e51/adopted", "8ccf7e51/unchecked", "8ccf7e51/given-up", "8ccf7e51/successor",
 		"8defe093/cell", "8defe093/fleet", "8defe093/checkpoints", "8defe093/adopted", "8defe093/given-up", "8defe093/below-mark",
 		"8defe093/backfilling", "8defe093/overflowed", "8defe093/fallback", "8defe093/unplaced", "8defe093/restoring",
+		"a70e083e/cell", "a70e083e/fleet", "a70e083e/restoring",
 	} {
 		t.Run(strings.ReplaceAll(name, "/", "-"), func(t *testing.T) {
 			testjob.Separate(t)
@@ -64,7 +65,7 @@ func TestReleasedFoldersOpenWhole(t *testing.T) {
 }
 
 func TestOldBackupsAreRestored(t *testing.T) {
-	for _, commit := range []string{"8defe093", "8ccf7e51", "4cc6361b", "9fe74d7"} {
+	for _, commit := range []string{"a70e083e", "8defe093", "8ccf7e51", "4cc6361b", "9fe74d7"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			program, backup := fleettest.PlainBinary(t), filepath.Join(t.TempDir(), "backup")

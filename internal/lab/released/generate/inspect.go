@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -14,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -90,8 +93,8 @@ func inspectNode(found map[state]int, folder string) {
 				meta = apply(found, rows, entry.Data[1:])
 			}
 		}
-		for key, row := range rows {
-			countRow(found, key, row)
+		for key := range rows {
+			countRow(found, rows, key)
 		}
 		if meta.Span.Gaps[0].Left != 0 {
 			found[gaps]++
@@ -130,7 +133,8 @@ func apply(found map[state]int, rows map[string]eval.Row, entry []byte) eval.Met
 }
 
 // countRow goes by the released formats, and so uses none of today's types for them.
-func countRow(found map[state]int, key string, row eval.Row) {
+func countRow(found map[state]int, rows map[string]eval.Row, key string) {
+	row := rows[key]
 	var record struct {
 		Strays, Unplaced []json.RawMessage
 		Members          []struct{ Seeding json.RawMessage }
@@ -144,7 +148,7 @@ func countRow(found map[state]int, key string, row eval.Row) {
 			}
 		}
 	}
-	decode := func() { check(json.Unmarshal(must(snappy.Decode(nil, row.Value[8:])), &record)) }
+	decode := func() { check(json.Unmarshal(wholeRecord(rows, key), &record)) }
 	switch {
 	case row.Expires == 1 && len(row.Value) == 0:
 		found[tombstones]++
@@ -180,6 +184,34 @@ func countRow(found map[state]int, key string, row eval.Row) {
 			}
 		}
 	}
+}
+
+// wholeRecord returns an actor's record as JSON. From folder format 9 on, a record may be a log of changes.
+func wholeRecord(rows map[string]eval.Row, key string) []byte {
+	head := must(snappy.Decode(nil, rows[key].Value[8:]))
+	var extent struct{ Log *struct{ First, Next uint64 } }
+	if check(json.Unmarshal(head, &extent)); extent.Log == nil {
+		return head
+	}
+	var log []byte
+	for n := extent.Log.First; n < extent.Log.Next; n++ {
+		log = append(log, rows[fmt.Sprintf("%s/%016x", key, n)].Value...)
+	}
+	record, fleetMap := object{}, new(fleet.Map)
+	for len(log) > 0 {
+		size, width := binary.Uvarint(log)
+		var entry struct {
+			Map  fleet.Changes
+			Rest object
+		}
+		check(json.Unmarshal(must(snappy.Decode(nil, log[width:][:size])), &entry))
+		if fleetMap = must(fleetMap.With(entry.Map)); entry.Rest != nil {
+			record = entry.Rest
+		}
+		log = log[width:][size:]
+	}
+	record["map"] = fleetMap
+	return must(json.Marshal(record))
 }
 
 func nodeID(folder string) cell.NodeID {

@@ -17,6 +17,7 @@ import (
 const (
 	firstRelease    = "4cc6361b"
 	firstWithOwnIDs = "8defe093" // It also began to store gaps and marks.
+	lastRelease     = "a70e083e"
 	testdata        = "internal/lab/released/testdata"
 )
 
@@ -52,6 +53,10 @@ var scenarios = map[string]struct {
 	"8defe093/fallback":    {28, loneHome},
 	"8defe093/unplaced":    {29, returnedCell},
 	"8defe093/restoring":   {30, halfRestoredFleet},
+
+	"a70e083e/cell":      {31, loneCell},
+	"a70e083e/fleet":     {32, busyFleet},
+	"a70e083e/restoring": {33, halfRestoredFleet},
 }
 
 func main() {

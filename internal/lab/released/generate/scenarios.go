@@ -41,7 +41,7 @@ func loneCell(r *recorder) {
 	r.record("the tables", "tables", "table list")
 	r.expect(eventually("the cell is healthy", 0, object{"settled": true, "problems": []any{}}, command("status")))
 	states := []state{storedRows, unappliedEntries}
-	if r.commit == firstWithOwnIDs {
+	if r.commit == firstWithOwnIDs || r.commit == lastRelease {
 		states = append(states, storedOwnIDs, loggedOwnIDs)
 	}
 	r.save("cell", states...)
