@@ -177,7 +177,7 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 func (r *round) relieveLeader(set *copyset, from cell.NodeID, loads map[cell.NodeID]int) {
 	led := slices.DeleteFunc(slices.Clone(set.ranges), func(rng *Range) bool { return rng.Leader != from })
 	slices.SortStableFunc(led, func(a, b *Range) int { return cmp.Compare(b.RecentLoad, a.RecentLoad) })
-	if busiest, shared := led[0], r.withoutHotTags(set); r.isWorthSplitting(busiest, set, shared) {
+	if busiest, shared := led[0], r.withoutHotTags(set); !r.isRegrouping(busiest) && r.isWorthSplitting(busiest, set, shared) {
 		r.orderSplit(busiest, splitPoint(busiest, shared), busiest.Settled()) // A surge cannot wait for a repair.
 	}
 	negligible := negligibleShare

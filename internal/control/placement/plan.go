@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
 // A Plan is all the work that should be under way.
@@ -58,6 +59,8 @@ type Planner struct {
 
 	surges      []measuredLoad               // See surge.go.
 	lastLeaders map[cell.RangeID]cell.NodeID // See losses.go.
+	regroupings map[keyspace.TableID]*regrouping
+	hasty       bool // New nodes wait for no others.
 	Experience
 }
 
@@ -87,6 +90,7 @@ func NewPlanner(p Policy) *Planner {
 		cutLinks:  map[Link]time.Time{},
 
 		lastLeaders: map[cell.RangeID]cell.NodeID{},
+		regroupings: map[keyspace.TableID]*regrouping{},
 		Experience:  Experience{}.clone(),
 	}
 }
@@ -111,7 +115,8 @@ type round struct {
 	// they lead for now, while clients work off the backlog of one stall.
 	shaken map[cell.NodeID]bool
 
-	anchors map[cell.NodeID]anchor
+	anchors  map[cell.NodeID]anchor
+	busyCell *bool // See isBusy.
 
 	sharedBytes   sharing     // See isCrowded.
 	shareLimit    uint64      // The most that two nodes should share.
@@ -140,7 +145,8 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 		}
 	}
 	for _, table := range r.tables {
-		if !r.split(table) && !table[0].holdsJobs() && r.balance(table) {
+		regrouping := p.policy.followsLoad() && !table[0].holdsJobs() && r.regroup(table)
+		if !r.split(table, regrouping) && !regrouping && !table[0].holdsJobs() && r.balance(table) {
 			r.scatter(table)
 		}
 	}
@@ -174,6 +180,9 @@ func (p *Planner) forget(now time.Time, v View) {
 	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
 	maps.DeleteFunc(p.lastLeaders, func(id cell.RangeID, _ cell.NodeID) bool { return !present[id] })
 	maps.DeleteFunc(p.shifted, func(_ cell.RangeID, at time.Time) bool { return now.Sub(at) >= shiftMemory })
+	maps.DeleteFunc(p.regroupings, func(id keyspace.TableID, _ *regrouping) bool {
+		return !slices.ContainsFunc(v.Tables, func(t cell.Table) bool { return groupOf(t.ID) == id })
+	})
 	p.surges = slices.DeleteFunc(p.surges, func(m measuredLoad) bool { return now.Sub(m.at) >= surgeMemory })
 	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, c nodeCapacity) bool { return now.Sub(c.at) >= capacityMemory })
 	maps.DeleteFunc(p.cutLinks, func(_ Link, at time.Time) bool { return now.Sub(at) >= cutLinkMemory*p.policy.DeadAfter })
@@ -215,7 +224,7 @@ func Even(v View, p Policy, learned Experience) bool {
 		v.Ranges[i].Lagging, v.Ranges[i].Age = nil, p.WithDefaults().SteadyAfter
 	}
 	planner := NewPlanner(p)
-	planner.Experience = learned.clone()
+	planner.Experience, planner.hasty = learned.clone(), true
 	plan := planner.Plan(time.Time{}, v)
 	return len(plan.Orders) == 0 && len(plan.Waits) == 0 && !plan.NeedsIDs
 }

@@ -23,7 +23,7 @@ func (r *round) followSplit(rng *Range) {
 
 // split orders the splits that a table needs. It reports whether the table has
 // too few ranges to go round and is getting more, so that balancing should wait.
-func (r *round) split(table []Range) (growing bool) {
+func (r *round) split(table []Range, regrouping bool) (growing bool) {
 	count, widest := len(table), keyspace.Position(0)
 	for i := range table {
 		_, splitting := r.splits[table[i].ID]
@@ -43,7 +43,7 @@ func (r *round) split(table []Range) (growing bool) {
 		if rng.LargeBacklog > 0 {
 			continue
 		}
-		mayEvenOut := rng.holdsUserData() && !r.isTooHotToMove(rng)
+		mayEvenOut := !regrouping && rng.holdsUserData() && !r.isTooHotToMove(rng)
 		wide := mayEvenOut && len(table) < enough && width(rng) > widest/4*3
 		unfair := mayEvenOut && r.exceeds(rng.Bounds, share)
 		growing = growing || (wide || unfair) && r.calm(rng)
