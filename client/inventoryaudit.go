@@ -49,13 +49,20 @@ func (inv *Inventory) Repair(ctx context.Context, acceptLoss bool) (Audit, error
 	})
 }
 
-// CloseForRepair makes every shard refuse carts until [Inventory.Repair] has run. It is refused if a failover has closed a
-// shard that a repair had opened. A restore of a backup begins with it.
-func (inv *Inventory) CloseForRepair(ctx context.Context) error {
+// CloseForRestore is the first step of `cellstone backup restore`. It makes every shard refuse carts until a repair has run, and
+// is refused if a failover has closed a shard that a repair had opened. It closes none unless hasClaim then reports true.
+func (inv *Inventory) CloseForRestore(ctx context.Context, hasClaim func() bool) error {
 	_, err := inv.audit(ctx, func(d *inventoryDriver) (inventory.Report, error) {
-		return inventory.Report{}, d.state.protocol.CloseForRepair(d)
+		return inventory.Report{}, d.state.protocol.CloseForRestore(d, hasClaim)
 	})
 	return err
+}
+
+// FinishRestore is its last step: an [Inventory.Repair] with the same limits as [Inventory.CloseForRestore].
+func (inv *Inventory) FinishRestore(ctx context.Context, hasClaim func() bool) (Audit, error) {
+	return inv.audit(ctx, func(d *inventoryDriver) (inventory.Report, error) {
+		return d.state.protocol.FinishRestore(d, d.list, hasClaim)
+	})
 }
 
 func (inv *Inventory) audit(ctx context.Context, call func(*inventoryDriver) (inventory.Report, error)) (Audit, error) {

@@ -68,6 +68,16 @@ func (c *Core) BeginRestore(time.Time, adminapi.None) (*cell.Delta, error) {
 	return d, nil
 }
 
+// OvertakeRuns refuses every table that a run of a restore asks for, if its number is below least.
+func (c *Core) OvertakeRuns(_ time.Time, least uint64) (*cell.Delta, error) {
+	if least <= c.m.Ledger.LeastRestoreRun {
+		return nil, nil
+	}
+	d := c.m.Next()
+	d.Rows.Ledger.LeastRestoreRun = least
+	return d, nil
+}
+
 // DropTable abandons a table's ranges, as a fleet's cell does with a copy. The name stays taken until FreeTableName.
 func (c *Core) DropTable(_ time.Time, drop Drop) (*cell.Delta, error) {
 	table, known := c.m.TableByID(drop.Table)

@@ -73,6 +73,8 @@ func (c *Core) EnsureTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta,
 	switch {
 	case c.policy.InFleet:
 		return nil, adminapi.Errorf(adminapi.Invalid, "in_fleet", "cell %s is part of a fleet, whose directory makes its tables", c.m.Name)
+	case spec.RestoreRun != 0 && spec.RestoreRun < c.m.Ledger.LeastRestoreRun:
+		return nil, adminapi.ErrRunOvertaken
 	case c.dropping(spec.Name) >= 0:
 		return nil, adminapi.ErrBeingDropped(spec.Name)
 	case exists && existing.Feed.Retention != spec.Feed.Duration():

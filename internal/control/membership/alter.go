@@ -30,6 +30,11 @@ func (m *Member) FenceDrops(ctx context.Context) error {
 	return m.askForChange(ctx, "begin-restore", nil)
 }
 
+// OvertakeRuns fences the creation of tables. See controller.Core.OvertakeRuns.
+func (m *Member) OvertakeRuns(ctx context.Context, least uint64) error {
+	return m.askForChange(ctx, "overtake-runs", least)
+}
+
 // dropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
 func (m *Member) dropTable(ctx context.Context, req adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error) {
 	var drop controller.Drop

@@ -71,6 +71,7 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 		"table-to-drop":                look(m, func(c core, _ time.Time, name string) controller.Drop { return c.PrepareDrop(name) }),
 		adminapi.MethodDropTable.Name:  change(m, core.DropTable),
 		"begin-restore":                change(m, core.BeginRestore),
+		"overtake-runs":                change(m, core.OvertakeRuns),
 		"free-table-name":              change(m, core.FreeTableName),
 	}
 }

@@ -30,7 +30,7 @@ func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpe
 	if err != nil {
 		return nil, adminapi.Errorf(adminapi.Unknown, "not_started", "inventory %s exists, but its settings could not be read; run this again", spec.Name)
 	}
-	spec.RestoredCells = "" // It is not a setting.
+	spec.RestoredCells, spec.RestoreRun = "", 0 // They are not settings.
 	if !slices.Contains(adminapi.InventoriesOf(specsOf(current)), spec) {
 		return nil, spec.ErrExists()
 	}

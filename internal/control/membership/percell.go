@@ -15,7 +15,7 @@ func (m *Member) createPerCellTable(ctx context.Context, spec adminapi.TableSpec
 		return nil, err
 	}
 	for _, cellName := range spec.RestoredCells.AddTo([]string{m.cfg.Cell}) {
-		part := adminapi.TableSpec{Name: percell.Part(spec.Name, cellName), Replicas: spec.Replicas, Feed: spec.Feed}
+		part := adminapi.TableSpec{Name: percell.Part(spec.Name, cellName), Replicas: spec.Replicas, Feed: spec.Feed, RestoreRun: spec.RestoreRun}
 		if _, err := m.provideTable(ctx, "ensure-table", part); err != nil {
 			return nil, err
 		}

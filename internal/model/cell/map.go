@@ -233,6 +233,9 @@ type Ledger struct {
 	// RestoresBegun rises whenever the restore of a backup claims a cell that stands alone. It fences the drops that checked before that.
 	RestoresBegun uint64 `json:"restores_begun,omitempty"`
 
+	// LeastRestoreRun is the earliest run of a restore that may still create a table in such a cell. See fleet.Restores.
+	LeastRestoreRun uint64 `json:"least_restore_run,omitempty"`
+
 	// ClockSecret is the secret of the cell's kv.ClockKey. It never changes, and only nodes may see it.
 	ClockSecret string `json:"clock_secret,omitempty"`
 

@@ -12,12 +12,20 @@ type Restores struct {
 	Era    Era    `json:"era,omitempty"`
 
 	Loading bool `json:"loading,omitempty"` // It has disowned the tables' earlier request IDs.
+
+	// Run is the number of the latest run of a restore's command. It only rises, and each run overtakes all earlier ones.
+	// A run has no number, and is overtaken only by the restore's end, until release.Protocol15 is active.
+	Run uint64 `json:"run,omitempty"`
 }
+
+// Allows reports whether a run may act: no later one has begun, and its restore has not ended.
+func (r Restores) Allows(run uint64) bool { return run == 0 || r.Backup != "" && r.Run == run }
 
 func mergeRestores(a, b Restores) Restores {
 	order := cmp.Or(cmp.Compare(a.Ended, b.Ended), cmp.Compare(a.Era, b.Era), cmp.Compare(a.Backup, b.Backup))
-	if order < 0 || order == 0 && b.Loading {
-		return b
+	if order < 0 {
+		a, b = b, a
 	}
+	a.Loading, a.Run = a.Loading || order == 0 && b.Loading, max(a.Run, b.Run)
 	return a
 }

@@ -31,9 +31,9 @@ const (
 	// These bound the time between two batches of a round.
 	minBatchInterval, maxBatchInterval = 3 * time.Millisecond, 10 * time.Millisecond
 
-	// A backup cuts each cell by its own clock, and must not have a delete without its copy. So the delete waits until the caller's
-	// clock is clockAllowance past the copy's version. That covers an archive that is up to maxArchiveLead ahead, as when one cell is
-	// ahead and the other behind by all that the fleet tolerates.
+	// A backup's moment is a version, and must not have a delete without its copy. So a delete checks that the shard's time has
+	// reached the copy's version. It first waits until the caller's clock is clockAllowance past that, unless the archive is over
+	// maxArchiveLead ahead. The cart then stays for a later pass.
 	clockAllowance = 200 * time.Millisecond
 	maxArchiveLead = 2 * kv.TimeTolerance
 )
@@ -132,10 +132,17 @@ func (c call) archive(shard Shard, carts []finishedCart, now kv.Timestamp) error
 		if err != nil {
 			return err
 		}
-		c.Wait(nil, clockAllowance+min(max(copied.Sub(c.Wall()), 0), maxArchiveLead))
-		return c.removeCarts(shard, all[i], horizon, int64(latest))
+		if c.isFarAhead(copied) {
+			return errArchiveAhead
+		}
+		c.Wait(nil, clockAllowance+max(copied.Sub(c.Wall()), 0))
+		return c.removeCarts(shard, all[i], copied, horizon, int64(latest))
 	})
 }
+
+var errArchiveAhead = failf(Unavailable, "the archive's clock is ahead of the shard's, so carts stay until their copies' versions have been reached")
+
+func (c call) isFarAhead(copied kv.Version) bool { return copied.Sub(c.Wall()) > maxArchiveLead }
 
 // seal returns the shard's horizon.
 func (c call) seal(shard Shard, carts []finishedCart) (horizon int64, _ error) {
@@ -156,7 +163,7 @@ func (c call) seal(shard Shard, carts []finishedCart) (horizon int64, _ error) {
 }
 
 // copyToArchive sends one command for each of the archive's tags, unless the archive has some of the carts already.
-// It returns the latest version among the archive's rows of them.
+// It returns a version from which on the archive has them all.
 func (c call) copyToArchive(carts []finishedCart) (kv.Version, error) {
 	var groups [][]finishedCart
 	var lastTag []byte
@@ -194,7 +201,8 @@ func (cart finishedCart) copyOver(archived kv.Item) kv.Op {
 	return kv.Op{Kind: kv.Put, Key: archiveKey(cart.id), If: unchanged(archived), Value: cart.sealed}
 }
 
-// copyAgain writes a cart even if the archive has the same version, since its standby may not. It returns the row's version.
+// copyAgain writes a cart even if the archive has the same version, since its standby may not. It returns the version from
+// which on the archive has the cart. To write a copy that is still ahead would move that on with each pass.
 func (c call) copyAgain(cart finishedCart) (kv.Version, error) {
 	result, err := c.exec(Archive, kv.Command{Ops: []kv.Op{get(archiveKey(cart.id))}})
 	if err != nil {
@@ -204,19 +212,26 @@ func (c call) copyAgain(cart finishedCart) (kv.Version, error) {
 	if err != nil || archived.Version > cart.version {
 		return archived.row.Version, err
 	}
+	if c.isFarAhead(archived.row.Version) {
+		return 0, errArchiveAhead
+	}
 	result, err = c.exec(Archive, c.protected(cart.copyOver(archived.row)))
 	if err := mustHold(result, err); err != nil {
 		return 0, err
+	}
+	if bytes.Equal(archived.row.Value, cart.sealed) {
+		return archived.row.Version, nil
 	}
 	return result.Items[0].Version, nil
 }
 
 // removeCarts deletes those of some carts that are still as they were sealed. In the same transaction it raises the horizon,
 // which it is given a guess of, to at least a date.
-func (c call) removeCarts(shard Shard, carts []finishedCart, horizon, date int64) error {
-	const firstCart = 2
+func (c call) removeCarts(shard Shard, carts []finishedCart, copied kv.Version, horizon, date int64) error {
+	const afterCopy, firstCart = 1, 3
+	reached := kv.Op{Kind: kv.Check, Key: shard.key(rowHorizon), If: kv.Condition{Test: kv.IfReached, Version: copied}}
 	for carts = slices.Clone(carts); len(carts) > 0; {
-		ops := shard.whileOpen(raise(shard.key(rowHorizon), horizon, max(horizon, date)))
+		ops := shard.whileOpen(reached, raise(shard.key(rowHorizon), horizon, max(horizon, date)))
 		for _, cart := range carts {
 			ops = append(ops, kv.Op{Kind: kv.Delete, Key: cart.row.Key, If: kv.Condition{Test: kv.IfValue, Value: cart.sealed}})
 		}
@@ -224,7 +239,9 @@ func (c call) removeCarts(shard Shard, carts []finishedCart, horizon, date int64
 		if err != nil || result.Code == kv.OK {
 			return err
 		}
-		if changed := result.FailedOp - firstCart; changed >= 0 {
+		if result.FailedOp == afterCopy {
+			return errArchiveAhead
+		} else if changed := result.FailedOp - firstCart; changed >= 0 {
 			carts = slices.Delete(carts, changed, changed+1)
 		} else if horizon, err = numberIn(result.Items[0]); err != nil {
 			return err

@@ -32,6 +32,7 @@ const (
 	rowSettled   = "settled"
 	rowReplaying = "replaying"
 	rowDurable   = "durable"
+	rowFence     = "fence" // It is never written.
 )
 
 func homeKey(item, row string) []byte { return []byte("{" + item + "}/" + row) }

@@ -23,16 +23,17 @@ const repairPatience = 2 * time.Minute
 // A repair is one call of Repair.
 type repair struct {
 	call
+	claim      Claim // Nil unless it is a restore's.
 	mark       []byte
 	shards     []Shard
 	lossEpochs []int64 // Of each shard, when the repair closed it.
 }
 
-func (inv *Inventory) newRepair(d Driver) *repair {
+func (inv *Inventory) newRepair(d Driver, claim Claim) *repair {
 	c := inv.begin(d)
 	c.patience = repairPatience
 	shards := c.layout.Shards()
-	return &repair{c, decimal(firstRepairMark + int64(d.Wall())), shards, make([]int64, len(shards))}
+	return &repair{c, claim, decimal(firstRepairMark + int64(d.Wall())), shards, make([]int64, len(shards))}
 }
 
 // A lossRule says, from a shard's row `open`, whether to give up the carts that a failover has dropped.
@@ -44,9 +45,12 @@ type lossRule func(open kv.Item) bool
 // Unless acceptLoss is set, it fails with ShardClosed if a shard is closed for another reason than a repair. After Unknown the
 // shards may stay closed until it is called again.
 func (inv *Inventory) Repair(d Driver, list Lister, acceptLoss bool) (Report, error) {
-	r, rule := inv.newRepair(d), func(kv.Item) bool { return acceptLoss }
+	return inv.newRepair(d, nil).checkAndRun(list, func(kv.Item) bool { return acceptLoss })
+}
+
+func (r *repair) checkAndRun(list Lister, rule lossRule) (Report, error) {
 	// Sales are not stopped for a repair that could not finish.
-	err := inv.begin(d).inRounds(len(r.shards), func(c call, i int) error {
+	err := r.inventory.begin(r.Driver).inRounds(len(r.shards), func(c call, i int) error {
 		_, _, err := c.mayClose(r.shards[i], rule)
 		return err
 	})
@@ -142,6 +146,11 @@ func (r *repair) closeShards(acceptLoss lossRule) error {
 		if err != nil {
 			return err
 		}
+		fence, err := r.fence(c, shard) // It must follow the read of the guards.
+		if err != nil {
+			return err
+		}
+		guards = append(guards, fence...)
 		// Only the range knows its loss epoch, so this tries each in turn.
 		for ; ; epoch-- {
 			result, err := c.exec(Carts, c.protected(slices.Concat(guards, shard.setToLossEpoch(rowSettled, epoch), marks)...))

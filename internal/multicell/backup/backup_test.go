@@ -92,8 +92,8 @@ func TestAManifestMustCoverItsTablesAndStayInItsFolder(t *testing.T) {
 
 func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 5, "sha256": ["anything"]}`), 0o600))
-	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 5") {
+	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format": 6, "sha256": ["anything"]}`), 0o600))
+	if _, err := Verify(t.Context(), Folder(dir), quiet); !hasCode(err, CodeUnknownFormat) || !strings.Contains(err.Error(), "format 6") {
 		t.Errorf("got %v", err)
 	}
 }

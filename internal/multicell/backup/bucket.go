@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -98,14 +100,20 @@ func (b *Bucket) within(name string) Store {
 	return &Bucket{s3: b.s3, name: b.name, prefix: b.prefix + name + "/"}
 }
 
-func (b *Bucket) list(ctx context.Context) (names []string, _ error) {
+func (b *Bucket) list(ctx context.Context) ([]string, error) {
+	sizes, err := b.sizes(ctx)
+	return slices.Collect(maps.Keys(sizes)), err
+}
+
+func (b *Bucket) sizes(ctx context.Context) (map[string]int64, error) {
+	sizes := map[string]int64{}
 	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
 		if object.Err != nil {
 			return nil, b.failure(object.Err)
 		}
-		names = append(names, strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix), "/"))
+		sizes[strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix), "/")] = object.Size
 	}
-	return names, context.Cause(ctx)
+	return sizes, context.Cause(ctx)
 }
 
 func (b *Bucket) remove(ctx context.Context, name string) error {
@@ -113,9 +121,6 @@ func (b *Bucket) remove(ctx context.Context, name string) error {
 }
 
 func (b *Bucket) clear(ctx context.Context) error {
-	if err := b.remove(ctx, manifestFile); err != nil {
-		return err
-	}
 	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + rowsFolder + "/", Recursive: true}) {
 		err := object.Err
 		if err == nil {

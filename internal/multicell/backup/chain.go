@@ -136,26 +136,3 @@ func errMissingLink(root Store, number int) error {
 	return adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "the backup in %s is missing, or has been replaced", linkIn(root, number)).
 		Advise("Put it back. To use only the backups before it, move the later ones and the file %q away.", latestFile)
 }
-
-// claimNextLink returns a manifest that has only its place in the chain, and the backup that it will add to, if there is one.
-func claimNextLink(ctx context.Context, root Store) (next, previous *Manifest, _ error) {
-	c, err := loadChain(ctx, root)
-	if err == nil {
-		previous = c[len(c)-1]
-	} else if !errors.Is(err, errNoLink) {
-		return nil, nil, err
-	} else if names, err := root.list(ctx); err != nil {
-		return nil, nil, err
-	} else if !slices.Contains(names, rowsFolder) && !slices.Contains(names, incrementsFolder) {
-		return &Manifest{store: root}, nil, root.claim(ctx)
-	}
-	numbers, err := linkNumbers(ctx, root)
-	if err != nil {
-		return nil, nil, err
-	}
-	next = &Manifest{number: slices.Max(append(numbers, 0)) + 1}
-	if next.store = linkIn(root, next.number); previous != nil {
-		next.Previous = &Link{Number: previous.number, ID: previous.ID}
-	}
-	return next, previous, next.store.claim(ctx)
-}

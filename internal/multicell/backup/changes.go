@@ -14,7 +14,6 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Feed is what one backup has of a stored table's change feed: every change from the last backup's cursor up to the cut,
@@ -74,8 +73,6 @@ func (d *Dropped) reaches(inRows []NewestWrite) bool {
 // changeFileSize is the size before compression at which a file takes no more pages.
 const changeFileSize = 4 << 20
 
-func changeFileName(i int64) string { return fmt.Sprintf("%s/changes-%06d", rowsFolder, i) }
-
 func appendChange(b []byte, c *changefeed.Change) []byte {
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, c.Kind), c.Epoch), c.Key)
 	return codec.AppendBytes(codec.AppendInt(codec.AppendInt(b, c.Version), c.Expires), c.Value)
@@ -103,7 +100,7 @@ func (f *ChangeFile) read(ctx context.Context, store Store) (changes []changefee
 	contents, err := readFile(ctx, store, f.Name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s is missing", where)
+		return nil, errMissing(store, f.Name)
 	case err != nil:
 		return nil, err
 	case fmt.Sprintf("%x", sha256.Sum256(contents)) != f.SHA256:

@@ -17,31 +17,23 @@ import (
 const readsAtOnce = 4 // In one cell.
 
 // Create backs up every table into a store that is new or empty. With o.Incremental, it adds to any backups that the store has.
-// If it fails, it deletes what it has written.
-func Create(ctx context.Context, f Fleet, root Store, o Options) (_ *Manifest, err error) {
-	m, feeds := &Manifest{store: root}, &follower{fleet: f, pacer: o.pacer(), gaps: map[string]error{}, unusable: map[string]bool{}}
-	if o.Incremental {
-		m, feeds.previous, err = claimNextLink(ctx, root)
-	} else {
-		err = root.claim(ctx)
-	}
+// If it fails, it deletes what it has written, unless the error is ErrUnconfirmed.
+func Create(ctx context.Context, f Fleet, root Store, o Options) (*Manifest, error) {
+	layout, err := call(ctx, f, MethodLayout, nil)
 	if err != nil {
 		return nil, err
 	}
-	store := m.store
-	feeds.store = store
-	err = create(ctx, f, m, feeds, o)
-	if err == nil && feeds.previous != nil && (m.Cut <= feeds.previous.Cut || !m.Time().After(feeds.previous.Time())) {
-		err = adminapi.Errorf(adminapi.Refused, CodeCutLost, "the fleet's clocks are behind the last backup, of %s", timeText(feeds.previous.Time())).
-			Advise("Wait, or back up into a new folder.")
-	}
-	if err == nil {
-		err = m.save(ctx, store)
-	}
+	next, err := claimNextLink(ctx, root, layout.Fleet, o.Incremental)
 	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
-		defer cancel()
-		return nil, errors.Join(err, store.clear(ctx))
+		return nil, err
+	}
+	m := &Manifest{Fleet: layout.Fleet, store: next.store(), number: next.number}
+	feeds := &follower{fleet: f, store: m.store, pacer: o.pacer(), gaps: map[string]error{}, unusable: map[string]bool{}}
+	if err := fill(ctx, next, m, feeds, o); err != nil {
+		return nil, errors.Join(err, next.giveUp(ctx))
+	}
+	if err := next.finish(ctx, m); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -57,6 +49,30 @@ func Create(ctx context.Context, f Fleet, root Store, o Options) (_ *Manifest, e
 		o.Notice("The backup is whole, but the event log may show only that it began.")
 	}
 	return m, nil
+}
+
+// fill writes all of a backup but its manifest, and checks that it could be restored.
+func fill(ctx context.Context, next *nextLink, m *Manifest, feeds *follower, o Options) error {
+	previous := next.previous()
+	if previous != nil {
+		m.Previous = &Link{Number: previous.number, ID: previous.ID}
+		switch err := next.earlier.checkRestorable(ctx, previous.Tables); {
+		case err == nil:
+			feeds.previous = previous
+		case hasCode(err, CodeIncomplete) || hasCode(err, CodeDamaged):
+			o.Notice(fmt.Sprintf("This is a full backup, because the last one cannot be restored: %v.", err))
+		default:
+			return err
+		}
+	}
+	if err := create(ctx, feeds.fleet, m, feeds, o); err != nil {
+		return err
+	}
+	if previous != nil && (m.Cut <= previous.Cut || !m.Time().After(previous.Time())) {
+		return adminapi.Errorf(adminapi.Refused, CodeCutLost, "the fleet's clocks are behind the last backup, of %s", timeText(previous.Time())).
+			Advise("Wait, or back up into a new folder.")
+	}
+	return append(next.earlier, m).checkRestorable(ctx, m.Tables)
 }
 
 func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Options) error {
@@ -77,7 +93,7 @@ func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Option
 	}
 	defer c.release(ctx)
 	for first := layout; ; { // Each round needs a change of tables, a gap or another move.
-		c.parts = layout.Parts
+		c.parts, m.Files = layout.Parts, nil
 		if err = feeds.begin(ctx, layout); err == nil {
 			err = c.take(ctx)
 		}
@@ -91,7 +107,7 @@ func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Option
 		}
 		if !errors.Is(err, errOtherTables) && !errors.Is(err, errGap) && !hasCode(err, CodeCutLost) {
 			m.Feeds, m.Undone = feeds.feeds, feeds.undone()
-			m.Cut, m.Tables, m.NewestID = c.at, c.tables, c.newestID
+			m.Cut, m.Tables, m.NewestID, m.Skewed = c.at, c.tables, c.newestID, c.skewed
 			if c.ahead > kv.TimeTolerance {
 				m.Date = c.at.Add(-c.ahead)
 			}
@@ -115,8 +131,8 @@ func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Option
 		default:
 			return err
 		}
-		for i := range layout.Parts {
-			if err := m.store.remove(ctx, fileName(i)); err != nil {
+		for _, file := range m.Files {
+			if err := m.store.remove(ctx, file.Name); err != nil {
 				return err
 			}
 		}
@@ -150,6 +166,7 @@ func (r *reader) unread() (parts []Part) {
 	return parts
 }
 
+// readAll also returns the files that it has begun, if it fails.
 func (r *reader) readAll(ctx context.Context, store Store) ([]File, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var keeper sync.WaitGroup
@@ -171,7 +188,7 @@ func (r *reader) readAll(ctx context.Context, store Store) ([]File, error) {
 		files[i] = File{Name: fileName(i), Table: p.Table, Cell: p.Cell, First: p.Bounds.First, Last: p.Bounds.Last}
 	}
 	if err := store.fill(ctx, r, files); err != nil {
-		return nil, err
+		return files, err
 	}
 	r.meter.finish()
 	return files, nil

@@ -36,6 +36,8 @@ type cut struct {
 	at     kv.Timestamp
 	ahead  time.Duration // How far that is ahead of the date at which the ranges pass it.
 
+	skewed bool // See Manifest.Skewed.
+
 	newestID kv.Timestamp // See Manifest.NewestID. It is known once every range has passed the cut.
 }
 
@@ -53,8 +55,10 @@ func (c *cut) take(ctx context.Context) (err error) {
 			return err
 		}
 		// A range whose clock is far behind is raised, or the backup would wait for it as long.
-		highest := slices.MaxFunc(latest, func(a, b eval.Report) int { return cmp.Compare(a.Clock, b.Clock) })
+		byClock := func(a, b eval.Report) int { return cmp.Compare(a.Clock, b.Clock) }
+		highest, lowest := slices.MaxFunc(latest, byClock), slices.MinFunc(latest, byClock)
 		c.ahead = highest.Lead
+		c.skewed = c.skewed || highest.Clock.Sub(lowest.Clock) > time.Since(began)+2*kv.TimeTolerance
 		c.at = changefeed.EndOfGrain(max(c.at+1, highest.Clock.Add(lead+min(2*time.Since(began), 4*lead))))
 		if err = c.mark(ctx, c.parts, highest.Clock); !hasCode(err, CodeCutLost) {
 			return err
@@ -132,10 +136,17 @@ func (c *cut) keep(ctx context.Context, needed func() []Part) (err error) {
 func (c *cut) release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releasePatience)
 	defer cancel()
-	_ = inEachCell(ctx, c.parts, visitsAtOnce, func(ctx context.Context, i int) error {
-		_ = walk(ctx, c.fleet, c.parts[i], eval.Step{Verb: eval.Release, Backup: c.backup}, func(eval.Report) error { return nil })
-		return nil // One part's trouble must not leave the others held.
+	_ = stepInEveryRange(ctx, c.fleet, c.parts, eval.Step{Verb: eval.Release, Backup: c.backup})
+}
+
+// stepInEveryRange does not let one part's trouble keep the step from the others.
+func stepInEveryRange(ctx context.Context, f Fleet, parts []Part, s eval.Step) error {
+	failures := make([]error, len(parts))
+	err := inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
+		failures[i] = walk(ctx, f, parts[i], s, func(eval.Report) error { return nil })
+		return nil
 	})
+	return cmp.Or(append(failures, err)...)
 }
 
 func (c *cut) visit(ctx context.Context, parts []Part, s eval.Step, heard func(part int, r eval.Report) error) error {

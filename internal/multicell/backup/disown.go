@@ -11,12 +11,9 @@ import (
 
 // disownIDsOnce spares the IDs that clients have used since an earlier run disowned the rest.
 func (r *Restore) disownIDsOnce(ctx context.Context) error {
-	held, err := call(ctx, r.fleet, MethodClaim, nil)
-	switch {
-	case err != nil || held.Loading:
+	held, err := r.claimInForce(ctx)
+	if err != nil || held.Loading {
 		return err
-	case held.LastRestored > r.claim.LastRestored:
-		return ErrEnded
 	}
 	if err := r.disownIDs(ctx); err != nil {
 		return err

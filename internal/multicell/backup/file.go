@@ -18,7 +18,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -130,7 +129,7 @@ func (f *File) read(ctx context.Context, store Store, take func(block) error) er
 	where := store.String() + "/" + f.Name
 	file, err := store.open(ctx, f.Name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return adminapi.Errorf(adminapi.Invalid, CodeIncomplete, "%s is missing", where)
+		return errMissing(store, f.Name)
 	} else if err != nil {
 		return err
 	}

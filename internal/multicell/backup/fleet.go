@@ -18,6 +18,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -32,9 +33,10 @@ var (
 	MethodStep           = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedBackup).Internal()
 	MethodBeginRestore   = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
 	MethodClaim          = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
+	MethodTakeClaim      = adminapi.Declare[Claim, adminapi.None]("restore-take", adminapi.NeedAdmin).Internal()  // The first, for whoever means to abandon it.
 	MethodBeginLoading   = adminapi.Declare[Claim, adminapi.None]("restore-load", adminapi.NeedAdmin).Internal()
-	MethodEndRestore     = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
-	MethodAbandonRestore = adminapi.Declare[Named, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
+	MethodEndRestore     = adminapi.Declare[Claim, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
+	MethodAbandonRestore = adminapi.Declare[Claim, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
 
 	// These two only tell the event log. The second is called once the backup is whole.
 	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedBackup).Internal().Begins("backup create")
@@ -52,6 +54,11 @@ type Layout struct {
 
 	// LastRestored rises whenever a restore ends, from zero. It and Restoring are read before the other fields.
 	LastRestored kv.Version `json:"last_restored,omitempty"`
+
+	// A node of protocol 14 leaves these out.
+	LastRun  uint64           `json:"last_run,omitempty"` // See Claim.Run.
+	Fleet    string           `json:"fleet,omitempty"`    // Its ID, or that of the cell if it stands alone.
+	Protocol release.Protocol `json:"protocol,omitempty"` // The one that is active.
 }
 
 // A Part is a run of a table's positions in their home. It is one range, unless that has split.
@@ -106,16 +113,6 @@ type Named struct {
 	Backup string `json:"name"`
 }
 
-// A Claim reserves the fleet for the restore of one backup. It is refused if another restore is under way, or has ended
-// since the Layout on which this one was planned. So the plan's checks still hold once it is granted.
-type Claim struct {
-	Backup       string     `json:"name"`
-	LastRestored kv.Version `json:"last_restored,omitempty"` // From that Layout.
-
-	// Loading is set in the claim that is in force once some run has disowned the tables' earlier request IDs.
-	Loading bool `json:"loading,omitempty"`
-}
-
 // The codes of this package's errors, which are all *adminapi.Error.
 const (
 	CodeDamaged       = "backup_damaged"
@@ -123,13 +120,14 @@ const (
 	CodeUnknownFormat = "unknown_format"
 	CodeFolderInUse   = "folder_not_empty"
 	CodeStorage       = "storage_failed"
+	CodeOtherFleet    = "backup_of_another_fleet"
 	CodeRunning       = "backup_running"
 	CodeCutLost       = "cut_lost"
 	CodeUnavailable   = "unavailable"
 	CodeNotEmpty      = "table_not_empty"
 	CodePolicy        = "policy_does_not_fit"
 	CodeRestoring     = "restore_unfinished"
-	CodeOvertaken     = "restore_overtaken"
+	CodeOvertaken     = adminapi.CodeRestoreOvertaken
 	CodeNotCovered    = "time_not_covered"
 
 	// CodeStorageUnlisted is a node's refusal to upload for a caller who may not choose the storage.

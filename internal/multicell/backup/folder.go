@@ -38,10 +38,13 @@ type Store interface {
 	// list returns the names of the store's own files and folders, if it exists.
 	list(context.Context) ([]string, error)
 
+	// sizes returns the size of each of those files.
+	sizes(context.Context) (map[string]int64, error)
+
 	// remove deletes a file, if it exists.
 	remove(ctx context.Context, name string) error
 
-	// clear deletes all that was written since the claim.
+	// clear deletes the claim and all that was written since. No manifest may have been sent.
 	clear(context.Context) error
 
 	// These fail with fs.ErrNotExist if there is no such store, or no such file.
@@ -164,6 +167,19 @@ func (d Folder) list(context.Context) (names []string, _ error) {
 	return names, err
 }
 
+func (d Folder) sizes(ctx context.Context) (map[string]int64, error) {
+	names, err := d.list(ctx)
+	sizes := map[string]int64{}
+	for _, name := range names {
+		if info, err := os.Stat(d.path(name)); err == nil {
+			sizes[name] = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return sizes, err
+}
+
 func syncPath(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -174,9 +190,7 @@ func syncPath(path string) error {
 
 func (d Folder) remove(_ context.Context, name string) error { return os.RemoveAll(d.path(name)) }
 
-func (d Folder) clear(context.Context) error {
-	return errors.Join(os.RemoveAll(d.path(manifestFile)), os.RemoveAll(d.path(rowsFolder)))
-}
+func (d Folder) clear(context.Context) error { return os.RemoveAll(d.path(rowsFolder)) }
 
 func (d Folder) check(context.Context) error {
 	_, err := os.Stat(string(d))

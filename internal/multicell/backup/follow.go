@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,9 @@ type follower struct {
 	feeds  []Feed
 	files  atomic.Int64 // That have been written.
 
+	// suffix ends the names of one cut's files. A bucket may carry out a request long after its sender has given up, so no name is used twice.
+	suffix string
+
 	mu       sync.Mutex
 	gaps     map[string]error // Why a table cannot go on from the previous backup.
 	unusable map[string]bool  // Not even a new cursor has worked.
@@ -64,11 +68,11 @@ type follower struct {
 // begin finds where to read each feed from. It must come after the layout was fetched, and before the cut is taken.
 func (f *follower) begin(ctx context.Context, layout Layout) error {
 	for ; f.files.Load() > 0; f.files.Add(-1) {
-		if err := f.store.remove(ctx, changeFileName(f.files.Load())); err != nil {
+		if err := f.store.remove(ctx, f.fileName(f.files.Load())); err != nil {
 			return err
 		}
 	}
-	f.layout, f.feeds = layout, nil
+	f.layout, f.feeds, f.suffix = layout, nil, fmt.Sprintf("-%016x", rand.Uint64())
 	for _, spec := range layout.Tables {
 		table := spec.StoredIn()
 		if spec.Feed == 0 || f.unusable[table] || feedOf(f.feeds, table) != nil {
@@ -87,6 +91,10 @@ func (f *follower) begin(ctx context.Context, layout Layout) error {
 		}
 		return f.open(ctx, feed)
 	})
+}
+
+func (f *follower) fileName(i int64) string {
+	return fmt.Sprintf("%s/changes-%06d%s", rowsFolder, i, f.suffix)
 }
 
 func feedOf(feeds []Feed, table string) *Feed {
@@ -247,7 +255,7 @@ func (r *partReader) flush(ctx context.Context) error {
 	if r.changes == 0 {
 		return nil
 	}
-	file := ChangeFile{Name: changeFileName(r.files.Add(1)), Changes: r.changes}
+	file := ChangeFile{Name: r.fileName(r.files.Add(1)), Changes: r.changes}
 	err := file.write(ctx, r.store, r.pending)
 	r.written, r.pending, r.changes = append(r.written, file), r.pending[:0], 0
 	return err
@@ -278,7 +286,7 @@ func (f *follower) explain(m *Manifest, notice func(string)) {
 			notice(fmt.Sprintf("Table %s got a full backup, since it or its feed is newer than the last backup.", spec.Name))
 		}
 	}
-	if f.previous == nil {
+	if m.Previous == nil {
 		notice("There was no backup to add to, so this is a full backup.")
 	}
 	if len(feedless) > 0 {

@@ -9,10 +9,10 @@ import (
 )
 
 // Inventories keeps a restored inventory from selling until it is whole. A cut may have the credit of a transfer without its
-// debit, and a shard's rows name loss epochs of the old fleet, so the restore ends with a repair.
+// debit, and a shard's rows name loss epochs of the old fleet, so the restore ends with a repair. See inventory.Claim.
 type Inventories interface {
-	Close(ctx context.Context, name string) error
-	Repair(ctx context.Context, name string) error
+	Close(ctx context.Context, name string, hasClaim func() bool) error
+	Repair(ctx context.Context, name string, hasClaim func() bool) error
 }
 
 // withShardCells returns the tables as a manifest lists them. That of an inventory's carts names every cell that has shards.
@@ -48,7 +48,7 @@ func (r *Restore) planInventory(carts adminapi.TableSpec) error {
 
 func inventoryOf(carts adminapi.TableSpec) adminapi.InventorySpec {
 	spec := adminapi.InventoriesOf([]adminapi.TableSpec{carts})[0]
-	spec.RestoredCells = carts.RestoredCells
+	spec.RestoredCells, spec.RestoreRun = carts.RestoredCells, carts.RestoreRun
 	return spec
 }
 
@@ -72,9 +72,14 @@ func trialOf(specs []adminapi.TableSpec) (req adminapi.CheckTablesRequest) {
 	return req
 }
 
-func (r *Restore) eachInventory(ctx context.Context, f func(Inventories, context.Context, string) error) error {
+func (r *Restore) eachInventory(ctx context.Context, f func(Inventories, context.Context, string, func() bool) error) error {
+	hasClaim := func() bool {
+		held := r.checkClaim(ctx) == nil
+		r.mayHaveClosed.CompareAndSwap(false, held)
+		return held
+	}
 	for _, spec := range adminapi.InventoriesOf(r.Manifest.Tables) {
-		if err := f(r.options.Inventories, ctx, r.options.nameOf(spec.Name)); err != nil {
+		if err := f(r.options.Inventories, ctx, r.options.nameOf(spec.Name), hasClaim); err != nil {
 			return err
 		}
 	}

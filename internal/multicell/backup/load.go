@@ -34,8 +34,8 @@ const (
 // A loading is one file, and where its rows have been stored.
 type loading struct {
 	source
-	homes  []Part                // Each begins at the first row that went there.
-	fences map[string]eval.Fence // Of the range that it is filling in each stored table.
+	homes  []Part           // Each begins at the first row that went there.
+	fences map[string]fence // Of the range that it is filling in each stored table.
 
 	// samples has one row, without its value, from each log entry that has stored some. A range has lost either all the
 	// rows of an entry or none.
@@ -142,7 +142,7 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 	}
 	err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
 		f := files[i]
-		*f = loading{source: f.source, fences: map[string]eval.Fence{}, samples: map[string][]eval.Keyed{}}
+		*f = loading{source: f.source, fences: map[string]fence{}, samples: map[string][]eval.Keyed{}}
 		return f.read(ctx, func(b block) error {
 			for table, rows := range r.destinations.sort(f.Table, b.rows) {
 				if err := r.load(ctx, f, table, rows, pacer); err != nil {
@@ -163,23 +163,20 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eval.Keyed, pacer *pacer) error {
 	for len(rows) > 0 {
 		var encoded []byte
-		for _, row := range rows {
-			encoded = eval.AppendBackedUp(encoded, row)
-			if row.Position > f.fences[table].Last {
-				break // It only asks for a fence.
+		held := f.fences[table]
+		p, reply, err := r.fencedStep(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, &held, func() []byte {
+			encoded = nil
+			for _, row := range rows {
+				if encoded = eval.AppendBackedUp(encoded, row); row.Position > held.Last {
+					break // It only asks for a fence.
+				}
 			}
-		}
-		p, reply, err := r.stepAt(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, Fence: f.fences[table]}, encoded)
+			return encoded
+		})
 		if err != nil {
 			return err
 		}
-		if reply.Verdict == eval.Fenced {
-			if err := r.checkUnderWay(ctx); err != nil {
-				return err
-			}
-			f.fences[table] = reply.Fence
-			continue
-		}
+		f.fences[table] = held
 		if err := sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded)); err != nil {
 			return err
 		}
@@ -193,15 +190,6 @@ func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eva
 		rows = rows[reply.Rows:]
 	}
 	return nil
-}
-
-// checkUnderWay fails if another run has ended the restore. Clients may have deleted keys since.
-func (r *Restore) checkUnderWay(ctx context.Context) error {
-	held, err := call(ctx, r.fleet, MethodClaim, nil)
-	if err == nil && held.LastRestored > r.claim.LastRestored {
-		return ErrEnded
-	}
-	return err
 }
 
 func (f *loading) noteHome(p Part) {
@@ -313,10 +301,14 @@ func (r *Restore) noteLoneKeys(why string) {
 }
 
 // stepAt takes a step wherever a position's home is by now.
-func (r *Restore) stepAt(ctx context.Context, table string, at keyspace.Position, s eval.Step, rows []byte) (p Part, reply StepReply, err error) {
+func (r *Restore) stepAt(ctx context.Context, table string, at keyspace.Position, s eval.Step, rows []byte) (Part, StepReply, error) {
+	return r.attemptAt(ctx, table, at, func(ctx context.Context, p Part) (StepReply, error) { return step(ctx, r.fleet, p, s, rows) })
+}
+
+func (r *Restore) attemptAt(ctx context.Context, table string, at keyspace.Position, attempt func(context.Context, Part) (StepReply, error)) (p Part, reply StepReply, err error) {
 	err = persist(ctx, r.fleet, "table "+table, func(ctx context.Context) error {
 		if p, err = r.locate(ctx, table, at, err != nil); err == nil {
-			reply, err = step(ctx, r.fleet, p, s, rows)
+			reply, err = attempt(ctx, p)
 		}
 		return err
 	})
@@ -334,7 +326,9 @@ func (r *Restore) locate(ctx context.Context, table string, at keyspace.Position
 		r.learned = time.Now()
 	}
 	p, ok := r.layout.partAt(table, at)
-	if !ok {
+	if r.layout.LastRestored > r.claim.LastRestored && r.destinations.tables != nil {
+		return p, ErrEnded // The table may have been dropped since.
+	} else if !ok {
 		return p, fmt.Errorf("table %s has no home yet", table)
 	}
 	return p, nil

@@ -12,6 +12,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -21,10 +22,11 @@ import (
 
 const (
 	// A format stands for the whole folder.
-	plainFormat       = 1
-	formatWithGroups  = 2
-	formatWithOwnIDs  = 3
-	formatOfIncrement = 4
+	plainFormat        = 1
+	formatWithGroups   = 2
+	formatWithOwnIDs   = 3
+	formatOfIncrement  = 4
+	formatWithSuffixes = 5
 
 	manifestFile = "manifest.json"
 	rowsFolder   = "rows"
@@ -43,6 +45,12 @@ type Manifest struct {
 
 	// Date is when the ranges passed the Cut, if their clocks were far ahead. A range's clock never goes back, though its cell's time may.
 	Date kv.Timestamp `json:"date,omitempty"`
+
+	// Fleet is Layout.Fleet. Releases up to a70e083e did not record it.
+	Fleet string `json:"fleet,omitempty"`
+
+	// Skewed says that the ranges' clocks were further apart than a fleet allows, so versions did not tell the time.
+	Skewed bool `json:"skewed,omitempty"`
 
 	Previous *Link  `json:"previous,omitempty"` // The backup that this one adds to.
 	Feeds    []Feed `json:"feeds,omitempty"`
@@ -123,10 +131,10 @@ func (m *Manifest) save(ctx context.Context, store Store) error {
 }
 
 func readManifest(ctx context.Context, store Store) ([]byte, error) {
-	if err := store.check(ctx); hasCode(err, CodeStorage) {
-		return nil, err
-	} else if err != nil {
+	if err := store.check(ctx); errors.Is(err, fs.ErrNotExist) {
 		return nil, adminapi.Errorf(adminapi.NotFound, codeNotFound, "there is no backup: %v", err)
+	} else if err != nil {
+		return nil, err
 	}
 	text, err := readFile(ctx, store, manifestFile)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -152,8 +160,8 @@ func loadManifest(ctx context.Context, store Store) (*Manifest, error) {
 	var e envelope
 	m, where := new(Manifest), store.String()+"/"+manifestFile
 	switch err := json.Unmarshal(text, &e); {
-	case e.Format < 0 || e.Format > formatOfIncrement:
-		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatOfIncrement).
+	case e.Format < 0 || e.Format > formatWithSuffixes:
+		return nil, adminapi.Errorf(adminapi.Invalid, CodeUnknownFormat, "the backup has format %d, and this build reads up to %d", e.Format, formatWithSuffixes).
 			Advise("Use the version of cellstone that made it.")
 	case err != nil || e.Format == 0 || e.SHA256 != fmt.Sprintf("%x", sha256.Sum256(e.Content)) || json.Unmarshal(e.Content, m) != nil:
 		return nil, damaged(where, "its checksum does not match")
@@ -174,6 +182,9 @@ func storedTables(tables []adminapi.TableSpec) map[string]bool {
 
 // format returns the earliest format that can hold the backup.
 func (m *Manifest) format() int {
+	if len(m.Files) > 0 && m.Files[0].Name != fileName(0) {
+		return formatWithSuffixes
+	}
 	if m.Previous != nil {
 		return formatOfIncrement
 	}
@@ -199,7 +210,8 @@ func (m *Manifest) coversItsTables() bool {
 				return false
 			}
 			f := m.Files[i]
-			if f.Name != fileName(i) || f.Table != table || f.First != next || f.Last < f.First {
+			name, _, _ := strings.Cut(f.Name, "-")
+			if name != fileName(i) || path.Dir(f.Name) != rowsFolder || f.Table != table || f.First != next || f.Last < f.First {
 				return false
 			}
 			next, covered = f.Last+1, f.Last == math.MaxUint64

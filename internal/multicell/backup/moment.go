@@ -46,6 +46,9 @@ func OpenMoment(ctx context.Context, store Store, o Options) (*Moment, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c[:m.final+1].checkRestorable(ctx, m.Tables); err != nil {
+		return nil, err
+	}
 	for _, table := range slices.Sorted(maps.Keys(storedTables(m.Tables))) {
 		if err = m.add(ctx, table); err != nil {
 			break
@@ -113,8 +116,8 @@ func (c chain) momentOf(o Options) (*Moment, error) {
 
 // whyNotBetween returns "" if two backups in a row show their tables at every time between them.
 func whyNotBetween(before, after *Manifest) string {
-	if before.Date != 0 || after.Date != 0 {
-		return "the fleet's clocks had jumped ahead, so its versions do not tell the time"
+	if before.Date != 0 || after.Date != 0 || before.Skewed || after.Skewed {
+		return "the fleet's clocks had jumped ahead or drifted apart, so its versions do not tell the time"
 	}
 	for _, spec := range slices.Concat(before.Tables, after.Tables) {
 		i, j := indexOf(before.Tables, spec.Name), indexOf(after.Tables, spec.Name)
@@ -130,11 +133,10 @@ func whyNotBetween(before, after *Manifest) string {
 
 // history returns the backups that go on from one copy of a table's rows, and the place of the final one among those.
 func (m *Moment) history(table string) (links chain, final int, _ error) {
-	first, end := m.final, m.final+1
-	for m.chain[first].continues(table) {
-		if first--; first < 0 || feedOf(m.chain[first].Feeds, table) == nil {
-			return nil, 0, damaged(m.chain[first+1].store.String(), "it goes on with table %s, which the backup before it lacks", table)
-		}
+	end := m.final + 1
+	first, err := m.chain[:end].lastCopyOf(table)
+	if err != nil {
+		return nil, 0, err
 	}
 	for end < len(m.chain) && m.chain[end].continues(table) {
 		end++

@@ -11,8 +11,13 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// narrow leaves in a manifest only the table or the inventory that the options name, if they name one.
+// narrow leaves in a manifest only the table or the inventory that the options name, if they name one. It leaves out what an
+// interrupted `inventory create` had made, since an inventory exists only once the table of its carts does.
 func (m *Manifest) narrow(o Options) (err error) {
+	m.Tables = slices.DeleteFunc(slices.Clone(m.Tables), func(t adminapi.TableSpec) bool {
+		name, _, ofInventory := inventory.SplitTableName(t.Name)
+		return ofInventory && !m.hasInventory(name)
+	})
 	chosen := m.Tables
 	if o.Inventory != "" {
 		chosen, err = m.tablesOfInventory(o)
@@ -106,5 +111,6 @@ func (r *Restore) name() string {
 func MayFill(restore, table string) bool {
 	described, ofOneTable := strings.CutSuffix(restore, ")")
 	filled := described[strings.LastIndexByte(described, ' ')+1:]
+	table, _, _ = inventory.SplitTableName(table)
 	return restore != "" && (!ofOneTable || percell.Covers(filled, table) || percell.Covers(table, filled))
 }

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -32,6 +34,7 @@ type Restore struct {
 	destinations destinations // Set once the tables exist.
 
 	mentionLoneKeys sync.Once
+	mayHaveClosed   atomic.Bool // Some shard, which it has not opened since.
 
 	mu      sync.Mutex
 	layout  Layout
@@ -55,7 +58,7 @@ func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err
 	if r.layout, err = call(ctx, f, MethodLayout, nil); err != nil {
 		return nil, err
 	}
-	r.claim = Claim{Backup: r.name(), LastRestored: r.layout.LastRestored}
+	r.claim = r.layout.claimFor(r.name())
 	switch r.layout.Restoring {
 	case "":
 		err = r.checkEmpty(ctx)
@@ -93,14 +96,6 @@ func (r *Restore) errOtherRestore() error {
 	return ErrRestoring(other)
 }
 
-// ErrOvertaken refuses a Claim whose checks are out of date.
-var ErrOvertaken = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another restore has finished since this one checked the fleet").
-	Advise("Run the command again, to check the fleet as it is now.")
-
-// ErrEnded stops a run that has been overtaken after it began. It may have made tables and stored keys.
-var ErrEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has finished this restore, or it was abandoned, so this one has stopped").
-	Advise("Nothing more is needed, unless `cellstone events` shows that it was abandoned.")
-
 func (r *Restore) checkEmpty(ctx context.Context) error {
 	concerned := map[string][]string{}
 	for stored := range storedTables(r.layout.Tables) {
@@ -131,9 +126,16 @@ func (r *Restore) checkPart(ctx context.Context, p Part, tables []string) error 
 
 // pageThrough takes a step at every page of every range of a part, wherever its home is by then.
 func (r *Restore) pageThrough(ctx context.Context, p Part, s eval.Step, heard func(home Part, report eval.Report) error) error {
+	var f fence
+	take := func(at keyspace.Position) (Part, StepReply, error) {
+		if s.Verb == eval.Look {
+			return r.stepAt(ctx, p.Table, at, s, nil)
+		}
+		return r.fencedStep(ctx, p.Table, at, s, &f, func() []byte { return nil })
+	}
 	for at := (eval.Place{Position: p.Bounds.First}); ; {
 		s.Key = at.Key
-		home, reply, err := r.stepAt(ctx, p.Table, at.Position, s, nil)
+		home, reply, err := take(at.Position)
 		if err == nil {
 			err = heard(home, reply.Report)
 		}
@@ -231,10 +233,27 @@ func (r *Restore) Run(ctx context.Context) error {
 	if refused {
 		return err
 	}
-	for i := 0; i < len(r.Creates) && err == nil; i++ {
-		method, request := creation(r.Creates[i])
-		_, err = change(ctx, r.fleet, method, request)
+	if err == nil {
+		err = r.fill(ctx)
 	}
+	if err == nil {
+		if _, err = call(ctx, r.fleet, MethodEndRestore, r.claim.ending()); err != nil {
+			err = fmt.Errorf("%w: %w", ErrEndUnconfirmed, err)
+		}
+	}
+	switch {
+	case err == nil:
+		return nil
+	case !hasCode(err, CodeOvertaken):
+		return fmt.Errorf("%w: %w", ErrInterrupted, err)
+	case r.claim.Run == 0 && r.mayHaveClosed.Load():
+		return ErrMayHaveClosed
+	}
+	return ErrEnded
+}
+
+func (r *Restore) fill(ctx context.Context) error {
+	err := r.createTables(ctx)
 	if err == nil {
 		err = r.eachInventory(ctx, Inventories.Close)
 	}
@@ -244,22 +263,30 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err == nil {
 		err = r.eachInventory(ctx, Inventories.Repair)
 	}
-	if errors.Is(err, ErrEnded) {
+	if err == nil {
+		r.mayHaveClosed.Store(false)
+		return r.checkClaim(ctx)
+	}
+	// Whatever has failed, it calls for no repeat if the run has been overtaken.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if errors.Is(r.checkClaim(ctx), ErrEnded) {
 		return ErrEnded
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
-	if _, err := call(ctx, r.fleet, MethodEndRestore, Named{r.name()}); err != nil {
-		return fmt.Errorf("%w: %w: %w", ErrInterrupted, ErrEndUnconfirmed, err)
-	}
-	return nil
+	return err
 }
 
-// Abandon makes a fleet forget the restore that it has begun, and returns its name, or "" if there is none. The keys stay.
-func Abandon(ctx context.Context, f Fleet) (string, error) {
-	layout, err := call(ctx, f, MethodLayout, nil)
-	if err == nil && layout.Restoring != "" {
-		_, err = call(ctx, f, MethodAbandonRestore, Named{layout.Restoring})
+func (r *Restore) createTables(ctx context.Context) error {
+	for _, spec := range r.Creates {
+		if spec.RestoreRun = r.claim.Run; spec.RestoreRun == 0 { // Nobody else will check it.
+			if err := r.checkClaim(ctx); err != nil {
+				return err
+			}
+		}
+		method, request := creation(spec)
+		if _, err := change(ctx, r.fleet, method, request); err != nil {
+			return err
+		}
 	}
-	return layout.Restoring, err
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -90,6 +91,9 @@ func (b *Bucket) fill(ctx context.Context, r *reader, files []File) error {
 	if err != nil {
 		return err
 	}
+	for i := 0; i < len(files) && r.feeds.layout.Protocol >= release.Protocol15; i++ {
+		files[i].Name += r.feeds.suffix
+	}
 	atOnce := max(readsAtOnce, int(r.pacer.rate/rateOfOneUpload))
 	return r.eachPart(ctx, atOnce, func(ctx context.Context, i int, c *Cursor) error {
 		return b.upload(ctx, &files[i], *c, func(req PieceRequest) (piece Piece, err error) {
@@ -113,7 +117,9 @@ func (b *Bucket) fill(ctx context.Context, r *reader, files []File) error {
 // upload writes one file, and leaves no pieces behind if it fails.
 func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(PieceRequest) (Piece, error)) error {
 	object := b.prefix + f.Name
-	id, err := b.s3.NewMultipartUpload(context.WithoutCancel(ctx), b.name, object, minio.PutObjectOptions{}) // Its ID must not be lost.
+	lasting, cancel := outlasting(ctx, markPatience) // Only an answer says what there is to clean up.
+	defer cancel()
+	id, err := b.s3.NewMultipartUpload(lasting, b.name, object, minio.PutObjectOptions{})
 	if err != nil {
 		return b.failure(err)
 	}
@@ -142,7 +148,7 @@ func (b *Bucket) upload(ctx context.Context, f *File, from Cursor, send func(Pie
 	if len(pieces) == 0 {
 		err = b.put(ctx, f.Name, nil, minio.PutObjectOptions{})
 	} else {
-		err = b.complete(context.WithoutCancel(ctx), object, id, pieces, last.Tally.Size)
+		err = b.complete(lasting, object, id, pieces, last.Tally.Size)
 		completed = err == nil
 	}
 	if err != nil {

@@ -12,6 +12,10 @@ func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	last := c[len(c)-1]
+	if err := c.checkRestorable(ctx, last.Tables); err != nil {
+		return nil, err
+	}
 	var sources []source
 	for _, link := range c {
 		for _, file := range link.Files {
@@ -29,7 +33,6 @@ func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 	if err := verifySources(ctx, sources, func(_ string, b block) int { return b.keys() }, o); err != nil {
 		return nil, err
 	}
-	last := c[len(c)-1]
 	last.firstCut = c[0].Time()
 	return last, nil
 }

@@ -10,11 +10,12 @@ import (
 const (
 	MethodRestores     = "restores"      // It takes nothing.
 	MethodBeginLoading = "begin-loading" // It takes a fleet.Restores, and does nothing unless that one is under way.
-	MethodBeginRestore = "begin-restore" // It takes a fleet.Restores, and does nothing unless so many have ended and none is under way.
+	MethodBeginRestore = "begin-restore" // It takes a fleet.Restores, and does nothing unless so many have ended, and no other or later run is under way.
 	MethodEndRestore   = "end-restore"   // It takes a backup's ID, and does nothing unless that one is under way.
+	MethodEndRun       = "end-run"       // The same, but it takes a fleet.Restores, and does nothing if a later run has begun.
 )
 
-// RestoreTimeout is how long the last two may take.
+// RestoreTimeout is how long the last three may take.
 const RestoreTimeout = actor.Timeout + witnessPatience
 
 // restores does not let a new or restored directory deny a restore before the cells have had their say.
@@ -27,20 +28,25 @@ func (d *draft) restores(struct{}) (fleet.Restores, error) {
 
 func (d *draft) beginRestore(req fleet.Restores) (fleet.Restores, error) {
 	held, err := d.restores(struct{}{})
-	if err != nil || held.Backup != "" || held.Ended != req.Ended {
+	takesOver := held.Backup == req.Backup && req.Run > held.Run
+	if err != nil || held.Ended != req.Ended || held.Backup != "" && !takesOver {
 		return held, err
+	}
+	if takesOver {
+		d.Map.Restores.Run, d.changed = req.Run, true
+		return d.Map.Restores, nil
 	}
 	if err := d.checkHeard(""); err != nil {
 		return held, err
 	}
-	d.Map.Restores = fleet.Restores{Ended: held.Ended, Backup: req.Backup, Era: d.Map.Era}
+	d.Map.Restores = fleet.Restores{Ended: held.Ended, Backup: req.Backup, Era: d.Map.Era, Run: max(held.Run, req.Run)}
 	d.tell("the restore of backup "+req.Backup+" has begun", fleet.Span{})
 	return d.Map.Restores, nil
 }
 
 func (d *draft) beginLoading(req fleet.Restores) (fleet.Restores, error) {
 	held, err := d.restores(struct{}{})
-	if err != nil || held.Backup == "" || held.Backup != req.Backup || held.Ended != req.Ended || held.Loading {
+	if err != nil || held.Backup == "" || held.Backup != req.Backup || held.Ended != req.Ended || held.Loading || !held.Allows(req.Run) {
 		return held, err
 	}
 	d.Map.Restores.Loading, d.changed = true, true
@@ -48,15 +54,19 @@ func (d *draft) beginLoading(req fleet.Restores) (fleet.Restores, error) {
 }
 
 func (d *draft) endRestore(backup string) (fleet.Restores, error) {
+	return d.endRun(fleet.Restores{Backup: backup})
+}
+
+func (d *draft) endRun(req fleet.Restores) (fleet.Restores, error) {
 	held, err := d.restores(struct{}{})
 	if err != nil {
 		return held, err
 	}
-	if backup == "" || held.Backup != backup {
+	if req.Backup == "" || held.Backup != req.Backup || !held.Allows(req.Run) {
 		return held, d.checkHeard("") // A cell that is unheard may know that it is still under way.
 	}
-	d.Map.Restores = fleet.Restores{Ended: held.Ended + 1}
-	d.tell("the restore of backup "+backup+" has ended", fleet.Span{})
+	d.Map.Restores = fleet.Restores{Ended: held.Ended + 1, Run: held.Run}
+	d.tell("the restore of backup "+req.Backup+" has ended", fleet.Span{})
 	return d.Map.Restores, nil
 }
 

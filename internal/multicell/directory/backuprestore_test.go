@@ -6,6 +6,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func TestTheRecordOfARestoreOutlivesTheDirectorysDisks(t *testing.T) {
@@ -47,5 +48,30 @@ func TestARestoreBeginsOnlyOnceACellHasItsRecord(t *testing.T) {
 	}
 	if got, err := perform[fleet.Restores](w, MethodBeginRestore, fleet.Restores{Backup: "monday"}); err == nil {
 		t.Errorf("the directory reaches no cell, and answered %+v", got)
+	}
+}
+
+func TestOnlyTheLatestRunOfARestoreMakesTablesOrEndsIt(t *testing.T) {
+	w := settledWorld(t, 1)
+	expect := func(method string, run uint64, backup string) {
+		t.Helper()
+		if got, err := perform[fleet.Restores](w, method, fleet.Restores{Backup: "monday", Run: run}); err != nil || got.Backup != backup || got.Run < run {
+			t.Fatalf("%s of run %d gave %+v, %v", method, run, got, err)
+		}
+	}
+	mayCreate := func(run uint64) bool {
+		_, ofTable := perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: "t", Replicas: 3, RestoreRun: run})
+		_, ofInventory := perform[adminapi.Progress](w, MethodCreateInventory, adminapi.InventorySpec{Name: "shop", RestoreRun: run})
+		return ofTable == nil || ofInventory == nil
+	}
+	for _, run := range []uint64{1, 2, 1} {
+		expect(MethodBeginRestore, run, "monday")
+	}
+	expect(MethodEndRun, 1, "monday")
+	if mayCreate(1) || !mayCreate(2) {
+		t.Error("not only the later run may make tables")
+	}
+	if expect(MethodEndRun, 2, ""); mayCreate(2) {
+		t.Error("a run may make tables after its end")
 	}
 }

@@ -16,6 +16,9 @@ const MethodCreateInventory = "create-inventory"
 
 // provideInventory lays out all of an inventory's tables in one draft, or none.
 func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi.Progress, _ error) {
+	if !d.Map.Restores.Allows(spec.RestoreRun) {
+		return progress, adminapi.ErrRunOvertaken
+	}
 	if carts, exists := d.Map.Table(inventory.Carts.Name(spec.Name)); spec.ChooseWait {
 		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && len(d.Map.Regions()) >= 3
 	}

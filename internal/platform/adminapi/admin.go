@@ -238,7 +238,17 @@ type TableSpec struct {
 	Keep          Millis             `json:"keep_ms,omitempty"`
 	Durable       bool               `json:"durable,omitempty"`
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"`
+
+	// RestoreRun is set only in a restore's request, which is refused once that run has been overtaken. See fleet.Restores.
+	RestoreRun uint64 `json:"restore_run,omitempty"`
 }
+
+// ErrRunOvertaken stops a run of a restore that no longer has the claim. It may have made tables and stored keys before that.
+var ErrRunOvertaken = Errorf(Refused, CodeRestoreOvertaken, "another run has taken this restore over, or it was abandoned, so this one has stopped").
+	Advise("Nothing more is needed once the other run has exited 0. `cellstone events` shows what has happened.")
+
+// CodeRestoreOvertaken says that another restore, or another run of the same one, has come between.
+const CodeRestoreOvertaken = "restore_overtaken"
 
 // A table has spans and ranges of its own, or shares them with the other shared tables of its policy.
 const (

@@ -27,6 +27,7 @@ type InventorySpec struct {
 	ChooseWait bool `json:"choose_wait,omitempty"`
 
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"` // Only a restore sets it. See fleet.Table.
+	RestoreRun    uint64             `json:"restore_run,omitempty"`    // Likewise. See TableSpec.
 }
 
 const (
@@ -62,7 +63,7 @@ func (s InventorySpec) Tables() ([]TableSpec, error) {
 		if s.NoStandby {
 			lagLimit = 0
 		}
-		return TableSpec{Name: part.Name(s.Name), Replicas: s.Replicas, NoStandby: s.NoStandby, LagLimit: MillisOf(lagLimit), Feed: s.Feed}
+		return TableSpec{Name: part.Name(s.Name), Replicas: s.Replicas, NoStandby: s.NoStandby, LagLimit: MillisOf(lagLimit), Feed: s.Feed, RestoreRun: s.RestoreRun}
 	}
 	carts := table(inventory.Carts, 0)
 	carts.Shards, carts.Keep, carts.RestoredCells = s.Shards, s.Keep, s.RestoredCells

@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/multicell/backup"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -32,6 +33,7 @@ func (d *Server) backupRoutes() []adminapi.Route {
 		backup.MethodUploadPiece.Serve(d.uploadPiece),
 		backup.MethodAbandonRestore.Serve(d.endRestore),
 		backup.MethodBeginRestore.Serve(d.beginRestore),
+		backup.MethodTakeClaim.Serve(d.beginRestore),
 		backup.MethodBeginLoading.Serve(d.beginLoading),
 		backup.MethodClaim.Serve(func(ctx context.Context, _ adminapi.None) (backup.Claim, error) { return d.readRestores(ctx) }),
 		backup.MethodEndRestore.Serve(d.endRestore),
@@ -60,7 +62,8 @@ func (d *Server) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, 
 	} else {
 		l, err = d.fleetLayout(ctx)
 	}
-	l.Restoring, l.LastRestored = restores.Backup, restores.LastRestored
+	l.Restoring, l.LastRestored, l.LastRun = restores.Backup, restores.LastRestored, restores.Run
+	l.Protocol = release.Own().Active
 	return l, err
 }
 
@@ -69,7 +72,7 @@ func (d *Server) cellLayout(ctx context.Context) (backup.Layout, error) {
 	if err != nil {
 		return backup.Layout{}, err
 	}
-	l := backup.Layout{Alone: true, Cells: []string{m.Name}, Regions: []string{m.Region}}
+	l := backup.Layout{Fleet: m.CellID, Alone: true, Cells: []string{m.Name}, Regions: []string{m.Region}}
 	var ranges []keyspace.Bounds
 	for _, p := range m.Ranges {
 		ranges = append(ranges, p.Bounds)
@@ -114,7 +117,7 @@ func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 		})
 	}
 	asking.Wait()
-	l.Tables, l.Parts = tablesOf(m), slices.Concat(parts...)
+	l.Fleet, l.Tables, l.Parts = m.Fleet, tablesOf(m), slices.Concat(parts...)
 	return l, nil
 }
 

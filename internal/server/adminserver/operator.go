@@ -39,6 +39,7 @@ type Cell interface {
 	// These are for a cell that stands alone.
 	DropTable(_ context.Context, _ adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error)
 	FenceDrops(context.Context) error
+	OvertakeRuns(_ context.Context, least uint64) error
 }
 
 // Config says where a Server is, and how it reaches the rest of the fleet.

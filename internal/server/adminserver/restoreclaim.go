@@ -2,10 +2,12 @@ package adminserver
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/multicell/backup"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -18,10 +20,13 @@ var (
 	restoringKey = []byte("{restore}backup")
 	loadingKey   = []byte("{restore}loading") // See backup.Claim.Loading.
 	restoredKey  = []byte("{restore}last")
+	runKey       = []byte("{restore}run") // See backup.Claim.Run.
 )
 
 // maxBackupID keeps a manifest from swelling the fleet's map. A restore adds its moment and two tables' names to the ID.
 const maxBackupID = 512
+
+const maxRun = uint64(kv.MaxTimestamp) - 1 // A condition holds no more.
 
 func (d *Server) onRestoreRows(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
 	keeper := fleet.DirectoryCell
@@ -41,7 +46,8 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 			return claimOf(restores), err
 		}
 	}
-	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey}, kv.Op{Kind: kv.Get, Key: loadingKey})
+	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey}, kv.Op{Kind: kv.Get, Key: loadingKey},
+		kv.Op{Kind: kv.Get, Key: runKey})
 	if err != nil {
 		return held, err
 	}
@@ -49,15 +55,18 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 	if last := result.Items[1]; last.Found && d.alone() {
 		held.LastRestored = last.Version
 	}
-	return held, nil
+	if run := result.Items[3]; run.Found {
+		held.Run, err = strconv.ParseUint(string(run.Value), 10, 64)
+	}
+	return held, err
 }
 
 func claimOf(r fleet.Restores) backup.Claim {
-	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended), Loading: r.Loading}
+	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended), Loading: r.Loading, Run: r.Run}
 }
 
 func restoresOf(c backup.Claim) fleet.Restores {
-	return fleet.Restores{Backup: c.Backup, Ended: uint64(c.LastRestored)}
+	return fleet.Restores{Backup: c.Backup, Ended: uint64(c.LastRestored), Run: c.Run}
 }
 
 // noneEndedSince fails if a restore has ended since a claim was planned.
@@ -69,24 +78,53 @@ func noneEndedSince(c backup.Claim) kv.Op {
 	return kv.Op{Kind: kv.Check, Key: restoredKey, If: unchanged}
 }
 
+// noLaterRun returns what fails if a claim's run has been overtaken, and otherwise records it as the latest.
+func noLaterRun(c backup.Claim) []kv.Op {
+	if c.Run == 0 {
+		return nil
+	}
+	notAbove := kv.Condition{Test: kv.IfBelow, Version: kv.Version(c.Run + 1)}
+	return []kv.Op{{Kind: kv.Put, Key: runKey, Value: strconv.AppendUint(nil, c.Run, 10), If: notAbove}}
+}
+
+func isRestoring(c backup.Claim) kv.Condition {
+	return kv.Condition{Test: kv.IfValue, Value: []byte(c.Backup)}
+}
+
+func checkClaim(c backup.Claim) error {
+	switch {
+	case c.Backup == "" || len(c.Backup) > maxBackupID || c.Run > maxRun:
+		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup's ID has 1 to %d bytes, and a run's number is at most %d", maxBackupID, maxRun)
+	case c.Run != 0 && release.Own().Fenced < release.Protocol15:
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotFinalized, "a run has no number until the fleet's upgrade is finalized")
+	}
+	return nil
+}
+
 func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none adminapi.None, _ error) {
-	if req.Backup == "" || len(req.Backup) > maxBackupID {
-		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup's ID has 1 to %d bytes", maxBackupID)
+	if err := checkClaim(req); err != nil {
+		return none, err
 	}
 	held, err := d.tryClaim(ctx, req)
-	held.Loading = req.Loading // An earlier run may have got that far.
 	switch {
-	case err != nil || held == req && !d.alone():
+	case err != nil:
 		return none, err
-	case held == req:
-		if err := d.cfg.Cell.FenceDrops(ctx); err != nil {
-			return none, adminapi.Errorf(adminapi.Unknown, backup.CodeUnavailable, "the restore has claimed the cell, but its controller does not answer: %v", err)
-		}
-		return none, nil
 	case held.Backup != "" && held.Backup != req.Backup:
 		return none, backup.ErrRestoring(held.Backup)
+	case held.Backup == "" || held.LastRestored != req.LastRestored:
+		return none, backup.ErrOvertaken
+	case held.Overtakes(req):
+		return none, adminapi.ErrRunOvertaken
+	case !d.alone():
+		return none, nil
 	}
-	return none, backup.ErrOvertaken
+	if err = d.cfg.Cell.FenceDrops(ctx); err == nil && req.Run != 0 {
+		err = d.cfg.Cell.OvertakeRuns(ctx, req.Run)
+	}
+	if err != nil {
+		return none, adminapi.Errorf(adminapi.Unknown, backup.CodeUnavailable, "the restore has claimed the cell, but its controller does not answer: %v", err)
+	}
+	return none, nil
 }
 
 // tryClaim returns the claim that is in force afterwards.
@@ -95,10 +133,11 @@ func (d *Server) tryClaim(ctx context.Context, req backup.Claim) (backup.Claim, 
 		held, err := direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodBeginRestore, restoresOf(req))
 		return claimOf(held), err
 	}
-	result, err := d.onRestoreRows(ctx, noneEndedSince(req),
-		kv.Op{Kind: kv.Put, Key: restoringKey, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
-	if err != nil || result.Code == kv.OK {
-		return req, err
+	for _, freeOrSame := range []kv.Condition{{Test: kv.IfAbsent}, isRestoring(req)} {
+		claim := kv.Op{Kind: kv.Put, Key: restoringKey, Value: []byte(req.Backup), If: freeOrSame}
+		if result, err := d.onRestoreRows(ctx, append(noLaterRun(req), noneEndedSince(req), claim)...); err != nil || result.Code == kv.OK {
+			return req, err
+		}
 	}
 	return d.readRestores(ctx)
 }
@@ -109,23 +148,47 @@ func (d *Server) beginLoading(ctx context.Context, req backup.Claim) (none admin
 		_, err = direct[fleet.Restores](ctx, d, actor.Timeout, directory.MethodBeginLoading, restoresOf(req))
 		return none, err
 	}
-	_, err = d.onRestoreRows(ctx, noneEndedSince(req),
-		kv.Op{Kind: kv.Check, Key: restoringKey, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}},
-		kv.Op{Kind: kv.Put, Key: loadingKey})
+	_, err = d.onRestoreRows(ctx, append(noLaterRun(req), noneEndedSince(req),
+		kv.Op{Kind: kv.Check, Key: restoringKey, If: isRestoring(req)},
+		kv.Op{Kind: kv.Put, Key: loadingKey})...)
 	return none, err
 }
 
-// endRestore changes nothing if the claim has ended already, so it can be repeated.
-func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
-	if !d.alone() {
-		_, err = direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodEndRestore, req.Backup)
+// endRestore changes nothing if the claim has ended already, so it can be repeated. It is refused if a later run has begun.
+func (d *Server) endRestore(ctx context.Context, req backup.Claim) (none adminapi.None, _ error) {
+	if err := checkClaim(req); err != nil {
 		return none, err
 	}
-	_, err = d.onRestoreRows(ctx,
-		kv.Op{Kind: kv.Delete, Key: restoringKey, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}},
-		kv.Op{Kind: kv.Delete, Key: loadingKey},
-		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})
+	held, err := d.tryEnd(ctx, req)
+	if err == nil && req.Run != 0 && held.Run > req.Run {
+		err = adminapi.ErrRunOvertaken
+	}
 	return none, err
+}
+
+// tryEnd returns the claim that is in force afterwards.
+func (d *Server) tryEnd(ctx context.Context, req backup.Claim) (backup.Claim, error) {
+	if !d.alone() {
+		method, request := directory.MethodEndRestore, any(req.Backup)
+		if req.Run != 0 {
+			method, request = directory.MethodEndRun, restoresOf(req)
+		}
+		held, err := direct[fleet.Restores](ctx, d, directory.RestoreTimeout, method, request)
+		return claimOf(held), err
+	}
+	if req.Run != 0 { // This comes first, because tables can be dropped as soon as the rows have gone.
+		if err := d.cfg.Cell.OvertakeRuns(ctx, req.Run+1); err != nil {
+			return req, err
+		}
+	}
+	_, err := d.onRestoreRows(ctx, append(noLaterRun(req),
+		kv.Op{Kind: kv.Delete, Key: restoringKey, If: isRestoring(req)},
+		kv.Op{Kind: kv.Delete, Key: loadingKey},
+		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})...)
+	if err != nil {
+		return req, err
+	}
+	return d.readRestores(ctx)
 }
 
 // checkNotRestoring guards the drop of a table. A restore knows its tables only by name, so it would go on to fill a later one.

@@ -145,7 +145,7 @@ func (d *Server) await(ctx context.Context, method string, request, watch any, c
 			exists, request = true, watch
 		}
 		waitsFor = cmp.Or(progress.WaitsFor, waitsFor)
-		if err == nil && progress.Done() || !exists && !hasCode(err, adminapi.CodeNotReady) {
+		if err == nil && progress.Done() || !exists && !hasCode(err, adminapi.CodeNotReady) || hasCode(err, adminapi.CodeRestoreOvertaken) {
 			return nil, err
 		}
 		select {

@@ -33,16 +33,20 @@ type Step struct {
 	// Now is the time on the machine that takes the backup. See leadSeenByBoth.
 	Now kv.Timestamp `json:",omitempty"`
 
-	Fence Fence `json:",omitzero"` // Load.
+	Fence Fence `json:",omitzero"` // Load needs one. Disown and Forget obey one if they have it.
 }
 
 // A Fence is a moment in a range's log. A Load stores no key that may have been deleted since its fence, so however late it
-// arrives, it cannot undo a later delete. The sender must know that its restore was still under way at that moment.
+// arrives, it cannot undo a later delete. A Forget voids all earlier fences. The sender must know that it still had its restore's
+// claim at that moment, and may use the fence only in the copy that gave it out.
 type Fence struct {
 	Epoch fleet.Epoch       // Another home has another clock.
 	Last  keyspace.Position // So has the next range.
 	Clock kv.Timestamp
 }
+
+// VoidFence holds in no range, so a step with it only asks for a fence.
+var VoidFence = Fence{Clock: -1}
 
 // A Verb says what a Step does.
 type Verb string
@@ -80,7 +84,7 @@ const (
 	NotHome Verdict = "not_home" // It does not serve these keys, or not just now.
 	Full    Verdict = "full"     // Its disks have no room.
 	Lagging Verdict = "lagging"  // Its standby is further behind than its table allows, or than Confirm asks.
-	Fenced  Verdict = "fenced"   // Load needs a later fence for its first row. The report has one.
+	Fenced  Verdict = "fenced"   // The step needs a later fence, as Load may for its first row. The report has one.
 )
 
 // A Report answers a Step.
@@ -187,10 +191,14 @@ func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte,
 		err = e.findLoaded(rows, bounds, &report)
 	case (s.Verb == Load || s.Verb == Forget || s.Verb == Disown) && full:
 		report.Verdict = Full
+	case (s.Verb == Disown || s.Verb == Forget) && s.Fence != (Fence{}) && !e.isWithin(s.Fence, bounds.First):
+		meta.Clock++
+		e.giveFence(bounds, &report)
 	case s.Verb == Disown:
 		err = e.disown(s, bounds, &report)
 	case s.Verb == Forget:
 		e.forgetIDs(s.At, bounds.First)
+		e.voidFences()
 	case s.Verb == Load:
 		err = e.load(rows, s, bounds, &report)
 	default:
@@ -250,7 +258,7 @@ func (e backupServer) load(rows []Keyed, s Step, bounds keyspace.Bounds, report 
 		if e.Full() || !bounds.Contains(bounds.Table, row.Position) {
 			break
 		}
-		if row.IsOwnID() && e.isWithin(s.Fence, row) {
+		if row.IsOwnID() && e.isWithin(s.Fence, row.Position) {
 			if err := e.loadOwnID(row); err != nil {
 				return err
 			}
@@ -263,10 +271,9 @@ func (e backupServer) load(rows []Keyed, s Step, bounds keyspace.Bounds, report 
 		row.Expires = shiftExpiry(row.Expires, e.lead())
 		present := exists && e.live(old)
 		switch {
-		case !e.isWithin(s.Fence, row) || !present && max(old.Version, e.graves.of(row.Key)) > s.Fence.Clock:
+		case !e.isWithin(s.Fence, row.Position) || !present && max(old.Version, e.graves.of(row.Key)) > s.Fence.Clock:
 			if report.Rows == 0 {
-				report.Verdict, report.Fence = Fenced, Fence{Epoch: meta.Span.Role.Epoch, Last: bounds.Last, Clock: meta.Clock}
-				e.stamp = true // The next leader's deletes must come after it too.
+				e.giveFence(bounds, report)
 			}
 			return nil
 		case row.expiredAt(meta.Time):
@@ -287,9 +294,22 @@ func (e backupServer) load(rows []Keyed, s Step, bounds keyspace.Bounds, report 
 	return nil
 }
 
-// isWithin reports whether a fence is from the log that has a row's writes.
-func (e backupServer) isWithin(f Fence, row Keyed) bool {
-	return f.Epoch == e.batch.Meta.Span.Role.Epoch && row.Position <= f.Last
+// isWithin reports whether a fence is from the log that has a position's writes, and is not void.
+func (e backupServer) isWithin(f Fence, p keyspace.Position) bool {
+	return f.Epoch == e.batch.Meta.Span.Role.Epoch && p <= f.Last && f.Clock >= e.graves.floor
+}
+
+func (e backupServer) giveFence(bounds keyspace.Bounds, report *Report) {
+	meta := &e.batch.Meta
+	report.Verdict, report.Fence = Fenced, Fence{Epoch: meta.Span.Role.Epoch, Last: bounds.Last, Clock: meta.Clock}
+	e.stamp = true // The next leader's deletes must come after it too.
+}
+
+// voidFences makes it seem that any key may just have been deleted, as a change of leader does. That also fails the
+// condition kv.IfAbsentSince, with which a restore fences its writes to an inventory's shards.
+func (e *Evaluator) voidFences() {
+	e.batch.Meta.Clock++
+	e.graves, e.stamp = graves{floor: e.batch.Meta.Clock}, true
 }
 
 // findLoaded looks for the keys of rows that were loaded, until it comes to one that is out of bounds.

@@ -333,3 +333,18 @@ func TestALoadOfStoredRowsIsGivenAFence(t *testing.T) {
 		t.Errorf("with no fence, it reported %+v", report)
 	}
 }
+
+func TestAForgetVoidsTheFencesOfEveryEarlierRun(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	order := eval.Keyed{Key: []byte("order")}
+	first, _ := r.stepAsGiven(eval.Step{Verb: eval.Disown, Fence: eval.VoidFence})
+	if report, _ := r.stepAsGiven(eval.Step{Verb: eval.Forget, Fence: first.Fence}); first.Verdict != eval.Fenced || report.Verdict != eval.Done {
+		t.Fatalf("the steps reported %+v and %+v", first, report)
+	}
+	for _, verb := range []eval.Verb{eval.Disown, eval.Forget, eval.Load} {
+		if late, _ := r.stepAsGiven(eval.Step{Verb: verb, Fence: first.Fence}, order); late.Verdict != eval.Fenced {
+			t.Errorf("a late %s reported %+v", verb, late)
+		}
+	}
+}

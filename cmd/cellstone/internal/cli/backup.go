@@ -38,7 +38,7 @@ func (a *app) createBackupCommand() *cobra.Command {
 		Use: "create DIR|s3://BUCKET/PATH", Short: "Copy every table, as it is at one moment, into a new folder", Args: cobra.ExactArgs(1),
 		Long: `Copy every table, as it is at one moment, into a new or empty folder on this
 machine, or into S3-compatible storage. Clients go on meanwhile. A backup that
-fails leaves the folder empty.
+fails leaves the folder empty, unless it exits with 4.
 
 With --incremental it adds to the backups there, if there are any. It then copies
 only the changes of each table or inventory that has a feed, and the others in full.
@@ -52,7 +52,9 @@ unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return cannot("back up into "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
 			m, err := backup.Create(ctx, fleet, *store, *options)
-			if err != nil {
+			if errors.Is(err, backup.ErrUnconfirmed) {
+				return fail(exitUnknown, "interrupted", "%v", err).advise("`cellstone backup verify` names the last one. Make another, with --incremental or in a new place.")
+			} else if err != nil {
 				return err
 			}
 			return a.say(linkFields(m), "Backup %s is in %s: %s.", m.ID, args[0], backupSummary(m))
@@ -147,6 +149,8 @@ func restoreFailure(err error) error {
 			advise("Run the same command again. If that is refused because a table has keys, the restore is complete.")
 	case errors.Is(err, backup.ErrInterrupted):
 		return fail(exitUnknown, "interrupted", "%v", err).advise("Some of its keys may be missing. Run the same command again.")
+	case errors.Is(err, backup.ErrMayHaveClosed):
+		return fail(exitUnknown, backup.CodeOvertaken, "%v", err).advise("If `cellstone inventory check` finds closed shards, add --repair.")
 	case errors.Is(err, backup.ErrEnded):
 		stopped := classify(err)
 		stopped.exit = exitFailed
@@ -160,7 +164,7 @@ func (a *app) abandonRestoreCommand() *cobra.Command {
 		Use: "abandon", Short: "Give up a restore that cannot be finished; the keys that it stored stay", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return cannot("abandon the restore", a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
-				name, err := backup.Abandon(ctx, fleet)
+				name, err := backup.Abandon(ctx, fleet, backup.Options{Notice: a.progress})
 				if err != nil {
 					return err
 				}

@@ -99,12 +99,12 @@ type restoredInventories struct {
 	client *client.Client
 }
 
-func (r restoredInventories) Close(ctx context.Context, name string) error {
-	return r.client.Inventory(name).CloseForRepair(ctx)
+func (r restoredInventories) Close(ctx context.Context, name string, hasClaim func() bool) error {
+	return r.client.Inventory(name).CloseForRestore(ctx, hasClaim)
 }
 
-func (r restoredInventories) Repair(ctx context.Context, name string) error {
-	audit, err := r.client.Inventory(name).Repair(ctx, true)
+func (r restoredInventories) Repair(ctx context.Context, name string, hasClaim func() bool) error {
+	audit, err := r.client.Inventory(name).FinishRestore(ctx, hasClaim)
 	for _, found := range audit.Imbalances {
 		if found.Oversold > 0 { // The rest is routine: an increment leaves out the counters of every item that was sold.
 			r.progress(fmt.Sprintf("Repaired in inventory %s. %s", name, describeImbalance(found)))

@@ -25,9 +25,7 @@ var scripts = []script{
 	// Backups.
 	{command: "shown-6-resumed-restore-brings-back-deleted-keys.py", bug: knownbug.Bug{ID: "shown-6", Symptom: verdict, Soak: true}},
 	{command: "ops-4-restore-mixes-into-a-shared-table-with-keys.py", bug: knownbug.Bug{ID: "ops-4", Symptom: verdict, Soak: true}},
-	{command: "shown-7-read-error-makes-a-restore-skip-an-increment.py", needs: "strace", bug: knownbug.Bug{ID: "shown-7", Symptom: verdict, Soak: true}},
 	{command: "shown-8-restore-brings-back-a-dropped-write.py", bug: knownbug.Bug{ID: "shown-8", Symptom: verdict, Soak: true}},
-	{command: "ops-13-half-made-inventory-spoils-every-later-backup.py", bug: knownbug.Bug{ID: "ops-13", Symptom: verdict, Soak: true}},
 	{command: "ops-2-backup-of-many-tables-cannot-be-restored.py", bug: knownbug.Bug{ID: "ops-2", Symptom: verdict, Soak: true}},
 	{command: "ops-1-no-backup-ends-after-a-shared-table-is-dropped.py", bug: knownbug.Bug{ID: "ops-1", Symptom: verdict, Soak: true}},
 	{command: "ops-8-dropping-a-table-fails-a-running-backup.py", bug: knownbug.Bug{ID: "ops-8", Symptom: verdict, Soak: true}},
