@@ -85,6 +85,8 @@ func (c *call) encode(cmd *kv.Command, position keyspace.Position, opts *request
 	}
 }
 
+func (c *call) isInLine() bool { return c.list != nil && c.list.line != nil }
+
 // lockQueue locks the queue that owns the call, and returns it.
 func (c *call) lockQueue() *rangeQueue {
 	for {
@@ -203,6 +205,7 @@ func (done *completion) failure() *Error {
 type callList struct {
 	front, back *call
 	len         int
+	line        *line // Nil unless the list is one of a line's buckets.
 }
 
 // push moves a call to the back of the list, from whichever list it was in.
@@ -210,14 +213,22 @@ func (l *callList) push(c *call) {
 	if c.list != nil {
 		c.list.remove(c)
 	}
-	c.list = l
-	c.prev = l.back
-	if l.back == nil {
+	l.insert(c, l.back, nil)
+}
+
+// insert puts a call that is in no list between two neighbors, either of which is nil at an end of the list.
+func (l *callList) insert(c, prev, next *call) {
+	c.list, c.prev, c.next = l, prev, next
+	if prev == nil {
 		l.front = c
 	} else {
-		l.back.next = c
+		prev.next = c
 	}
-	l.back = c
+	if next == nil {
+		l.back = c
+	} else {
+		next.prev = c
+	}
 	l.len++
 }
 
@@ -233,7 +244,9 @@ func (l *callList) remove(c *call) {
 		c.next.prev = c.prev
 	}
 	c.list, c.prev, c.next = nil, nil, nil
-	l.len--
+	if l.len--; l.line != nil {
+		l.line.left(c)
+	}
 }
 
 // all yields the calls in order. The call that was just yielded may leave the list.

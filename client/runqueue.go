@@ -7,15 +7,11 @@ import (
 	"time"
 )
 
-// This file handles a calling process that is short of CPU. Its goroutines then wait in the Go scheduler's run queue,
-// and the connections' readers wait behind them. Answers are read too late to be of use, and every waiting call adds a
-// stack for the collector to scan, so the process gets slower as the queue gets longer. No node can see this, and the
-// answers show it only when it is too late. So the client reads the length of the run queue from the runtime.
+// This file makes the forecast for a calling process that is short of CPU. Its goroutines then wait in the Go scheduler's
+// run queue, and the connections' readers wait behind them. By the time that answers are late, hardly any are being read.
+// So the sign that calls are behind is the length of the run queue, and their pace is the one that the client had before.
 //
-// While the queue is long, the client limits its pending calls, and refuses the other interactive calls at once. As in
-// CoDel, a burst is tolerated: refusals begin only once the queue has been long without a break.
-//
-// Entries 611 and 692 of the journal have the measurements.
+// Entries 611, 692 and 8201 of the journal have the measurements.
 
 const (
 	// The run queue is long if it has this many goroutines for each processor, which is a few milliseconds of work.
@@ -26,8 +22,8 @@ const (
 	saturatedAfter   = 50 * time.Millisecond
 	saturationMemory = 200 * time.Millisecond
 
-	// A saturated process may still have this many pending calls for each processor. If the callers' own work keeps the
-	// run queue long whatever is refused, these calls are all that get done in one pass through it.
+	// A saturated process may have this many pending calls for each processor, whatever its pace. If the callers' own work
+	// keeps the run queue long whatever is refused, these calls are all that get done in one pass through it.
 	pendingPerProcessor = 2048
 
 	// Further processors raise neither bound. A growing backlog needs new stacks, which the runtime hands out under one
@@ -41,9 +37,12 @@ const (
 // A runQueueMonitor decides whether to refuse a call for lack of CPU. It is safe for concurrent use. The callers take
 // its samples, so it needs no goroutine or timer. All its times are measured from router.created.
 type runQueueMonitor struct {
-	// Callers read these fields without the lock.
+	// Callers and readers use these fields without the lock.
 	nextSample  atomic.Int64
-	refuseAbove atomic.Int64 // The limit on pending calls, or zero for no limit.
+	refuseAbove atomic.Int64 // The least limit on pending calls, or zero for no limit.
+	perSecond   atomic.Int64 // The pace of all the client's answers.
+	measuredAt  atomic.Int64
+	answers     atomic.Int64 // Since measuredAt.
 
 	mu             sync.Mutex
 	sample         func() (runnable, processors int64)
@@ -51,8 +50,18 @@ type runQueueMonitor struct {
 	saturatedUntil time.Duration
 }
 
-// refuses reports whether a new interactive call must be refused, given how many calls are pending.
-func (m *runQueueMonitor) refuses(pending int64, now time.Duration) bool {
+// answered counts a frame of answers.
+func (m *runQueueMonitor) answered(calls int, now time.Duration) {
+	m.answers.Add(int64(calls))
+	at := m.measuredAt.Load()
+	if took := now - time.Duration(at); took >= paceInterval && m.measuredAt.CompareAndSwap(at, int64(now)) {
+		m.perSecond.Store(nextPace(m.perSecond.Load(), int(m.answers.Swap(0)), took))
+	}
+}
+
+// refuses reports whether the process is saturated, and would not clear its pending calls within some time. A stall
+// ends with a long run queue too, but its backlog is only as many calls as the client answers in that stall's time.
+func (m *runQueueMonitor) refuses(pending int64, within, now time.Duration) bool {
 	if pending < pendingPerProcessor {
 		return false
 	}
@@ -61,7 +70,7 @@ func (m *runQueueMonitor) refuses(pending int64, now time.Duration) bool {
 		m.mu.Unlock()
 	}
 	limit := m.refuseAbove.Load()
-	return limit != 0 && pending >= limit
+	return limit != 0 && pending >= limit && !clears(pending, m.perSecond.Load(), within)
 }
 
 func (m *runQueueMonitor) update(now time.Duration) {

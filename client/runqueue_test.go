@@ -69,6 +69,19 @@ func TestOnlyAProcessThatStaysShortOfCPUHasItsCallsRefused(t *testing.T) {
 	})
 }
 
+// A stall ends with thousands of callers waking at once. Refusing them would have them try again, and fill the run queue for good.
+func TestALongRunQueueRefusesNoCallThatWillMeetItsDeadline(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: time.Second})
+		f.queueAt(75)
+		failures(t, offer(t, table, 50, 300*time.Millisecond))
+		scriptRunQueue(table).Store(100 * longRunQueue)
+		f.pause("a")
+		time.AfterFunc(280*time.Millisecond, func() { f.resume("a") })
+		want(t, "calls that failed", failures(t, offer(t, table, 50, time.Second)), 0)
+	})
+}
+
 func TestTheRuntimeReportsItsRunQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const spinners = 100
@@ -92,7 +105,7 @@ func TestALargeProcessIsHeldToTheBoundsOfASmallOne(t *testing.T) {
 	const limit = maxProcessors * pendingPerProcessor
 	var m runQueueMonitor
 	m.sample = func() (runnable, processors int64) { return maxProcessors * longRunQueue, 64 }
-	want(t, "a refusal when the run queue has just become long", m.refuses(limit, time.Second), false)
-	want(t, "a refusal at the limit", m.refuses(limit, time.Second+saturatedAfter), true)
-	want(t, "a refusal below the limit", m.refuses(limit-1, time.Second+saturatedAfter), false)
+	want(t, "a refusal when the run queue has just become long", m.refuses(limit, 0, time.Second), false)
+	want(t, "a refusal at the limit", m.refuses(limit, 0, time.Second+saturatedAfter), true)
+	want(t, "a refusal below the limit", m.refuses(limit-1, 0, time.Second+saturatedAfter), false)
 }

@@ -327,6 +327,9 @@ func (q *rangeQueue) handOver(successors queueList, now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.emptyInbox(now)
+	for c := range q.admission.window.Load().calls {
+		q.unsent.push(c) // It joins a line again if its next queue has a window.
+	}
 	for _, next := range successors {
 		next.inherit(q, now)
 	}
@@ -374,15 +377,13 @@ func (q *rangeQueue) inherit(old *rangeQueue, now time.Time) {
 		}
 	}
 	if q.leader != nil && old.Known() && !q.sameLeader(old) {
-		q.leader.tookOver(now)
+		q.leader.redialAt = time.Time{} // It is evidently up.
 	}
 	if q.place != old.place {
 		return
 	}
-	if q.sameBounds(&old.target) {
-		q.budgets = old.budgets
-		q.admission.congestedUntil.Store(old.admission.congestedUntil.Load())
-		q.admission.throttle.Store(old.admission.throttle.Load())
+	if q.sameBounds(&old.target) && q.sameLeader(old) {
+		q.admission.window.Store(old.admission.window.Swap(nil)) // A new leader is not held to the window of the old.
 	}
 	if q.First == old.First && q.Route.Range == old.Route.Range {
 		// Keeping the IDs means that a node which is still holding a lookup is not sent another.

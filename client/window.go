@@ -1,0 +1,159 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+const (
+	// The limit rises by limitGain for each call that the leader runs, and falls by limitLoss for each that it refuses.
+	// It therefore settles where the leader refuses one call for every four that it runs. That is enough to keep the
+	// leader busy, and the limit doubles within six round trips once refusals stop. If a whole window of calls is
+	// refused, the limit halves, as in TCP.
+	limitGain = 0.125
+	limitLoss = 0.5
+
+	// minLimit keeps enough calls in flight to notice that the overload has ended.
+	minLimit = 16
+
+	// A refused attempt keeps its place for about restTime, which is what a node asks for. Otherwise a leader that
+	// refuses at once would be sent the whole line at once.
+	restTime = 20 * time.Millisecond
+
+	// A tag counts as refused for refusalMemory, which spans several of the round trips of an
+	// overloaded range.
+	refusalMemory = 200 * time.Millisecond
+
+	// A window stays in force for windowMemory after it last shrank. A node lets a queue stand for a while before it
+	// refuses, and without a window the whole excess would join that queue.
+	windowMemory = time.Second
+
+	// While both lines have calls, the bulk line gets one place in bulkTurn.
+	bulkTurn = 3
+)
+
+// A window is an adaptive limit on the attempts that one overloaded range has in flight, and the calls that wait for a
+// place in it. Without it, the leader would have to read and refuse every excess call, and every retry of those.
+//
+// The queue's lock guards it, apart from its atomic fields and what a line allows.
+type window struct {
+	// A line of bulk calls can be longer than an interactive call could wait, so each kind has its own.
+	interactive, bulk line
+	turn              int // How many places the lines have been given.
+	trimmedAt         time.Time
+
+	limit        float64
+	inForceUntil time.Time    // And for as long as any call waits.
+	attemptTime  atomic.Int64 // How long the latest attempt took, as a time.Duration.
+
+	resting  float64 // The places that refused attempts still keep. They hold up only the tags that were refused.
+	restedAt time.Time
+
+	created      time.Time
+	refusedUntil [tagBuckets]atomic.Int64 // As the time since created.
+	backingOff   atomic.Int64             // How many calls of those tags will join a line again.
+}
+
+func (w *window) lines() [2]*line { return [...]*line{&w.interactive, &w.bulk} }
+
+func (w *window) lineFor(interactive bool) *line {
+	if interactive {
+		return &w.interactive
+	}
+	return &w.bulk
+}
+
+// waiting counts the calls in both lines. w may be nil.
+func (w *window) waiting() int {
+	if w == nil {
+		return 0
+	}
+	return int(w.interactive.len.Load() + w.bulk.len.Load())
+}
+
+// calls yields every call in line. The call that was just yielded may leave it. w may be nil.
+func (w *window) calls(yield func(*call) bool) {
+	if w.waiting() == 0 {
+		return
+	}
+	for _, l := range w.lines() {
+		for b := range l.buckets {
+			for c := range l.buckets[b].all {
+				if !yield(c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// next returns the call that is to have the next place, if one is free. w may be nil.
+func (w *window) next(inFlight int) *call {
+	if w.waiting() == 0 || float64(inFlight+1) > w.limit {
+		return nil
+	}
+	rested := float64(inFlight+1)+w.resting <= w.limit
+	mayGo := func(bucket uint8) bool { return rested || !w.wasRefused(bucket, w.restedAt) }
+	bulkFirst := w.turn%bulkTurn == 0
+	if c := w.lineFor(!bulkFirst).next(mayGo); c != nil {
+		return c
+	}
+	return w.lineFor(bulkFirst).next(mayGo)
+}
+
+// give records that the call which next returned is being sent.
+func (w *window) give(c *call) {
+	w.turn++
+	c.list.line.endTurn()
+}
+
+// refused records that the leader refused an attempt.
+func (w *window) refused(position keyspace.Position, now time.Time) {
+	w.shrink(limitLoss, now.Add(windowMemory))
+	w.rest(now)
+	w.resting = min(w.resting+1, w.limit)
+	w.refusedUntil[bucketOf(position)].Store(int64(now.Sub(w.created) + refusalMemory))
+}
+
+func (w *window) wasRefused(bucket uint8, now time.Time) bool {
+	return max(int64(now.Sub(w.created)), 0) < w.refusedUntil[bucket].Load()
+}
+
+// ahead returns at most how many calls of a line would go before a new one.
+func (w *window) ahead(l *line, position keyspace.Position, now time.Time) int64 {
+	if w.wasRefused(bucketOf(position), now) {
+		return l.ahead(position) + w.backingOff.Load()
+	}
+	return l.ahead(position)
+}
+
+// timedOut records that an attempt had no answer for so long. It is still in some queue, which drains only if little is
+// added. The next attempts may take as long to fail.
+func (w *window) timedOut(after time.Duration, now time.Time) {
+	w.shrink(1, now.Add(after+windowMemory))
+	w.attemptTime.Store(max(w.attemptTime.Load(), int64(after)))
+}
+
+func (w *window) shrink(by float64, inForceUntil time.Time) {
+	w.limit = max(w.limit-by, minLimit)
+	w.inForceUntil = later(w.inForceUntil, inForceUntil)
+}
+
+// answered records that the leader ran an attempt. A limit that is far from being reached has not been tested, so it does
+// not rise. Nor does it for an answer that has come too late.
+func (w *window) answered(took time.Duration, inFlight int, inTime bool) {
+	w.attemptTime.Store(int64(took))
+	if inTime && w.limit < float64(2*(inFlight+w.waiting())) {
+		w.limit += limitGain
+	}
+}
+
+// rest frees the resting places a few at a time, so that the attempts which take them are spread out.
+func (w *window) rest(now time.Time) {
+	if now.After(w.restedAt) { // Goroutines read the clock before they take the lock, so now may be in the past.
+		w.resting *= max(1-float64(now.Sub(w.restedAt))/float64(restTime), 0)
+		w.restedAt = now
+	}
+}
