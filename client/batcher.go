@@ -13,6 +13,20 @@ const (
 	maxBatchDelay = time.Millisecond
 )
 
+// A client of a large fleet has few calls for each node, however busy it is. Its connections then gather for longer. See
+// journal/8202-frames-for-many-leaders.md.
+const (
+	busyClient = 256                  // With fewer pending calls than this, a client's frames cost too little to matter.
+	sparseGap  = time.Millisecond / 6 // Calls that come closer together than this fill a frame within maxBatchDelay.
+	fewCalls   = 4                    // With fewer unanswered calls than this, a wait would gather no other.
+	goodBatch  = 32                   // A frame of this many costs little beside its calls.
+
+	// A connection gathers for at most half of the time that its answers take. The periods are powers of two, and end
+	// together, so that the writers share their wake-ups.
+	minGather = 2 * time.Millisecond
+	maxGather = 8 * time.Millisecond
+)
+
 // A batcher decides when a connection's writer sends its next frame. It is safe for concurrent use.
 //
 // A frame costs both ends a system call and a wake-up, which is more than the calls in a small frame cost. So a busy
@@ -26,26 +40,63 @@ type batcher struct {
 	unanswered   atomic.Int64
 	waiting      atomic.Int64 // New calls since the last frame.
 	timerRunning atomic.Bool
+
+	gather   atomic.Int64 // The period of a connection that gathers for longer, as a time.Duration. Otherwise zero.
+	blocking atomic.Bool  // A blocking call has come since the last answers.
+	epoch    time.Time    // When the first period began.
+
+	answerTime time.Duration // A moving average, which only the connection's reader uses.
 }
 
-func newBatcher() *batcher {
-	b := &batcher{wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+func newBatcher(epoch time.Time) *batcher {
+	b := &batcher{epoch: epoch, wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
 	b.timer.Stop()
 	return b
 }
 
-// add counts new calls that the writer can take, and makes sure that it will run within maxBatchDelay.
-func (b *batcher) add(calls int) {
-	if b.isEnough(b.waiting.Add(int64(calls))) {
+// add counts new calls that the writer can take, and makes sure that it will run soon. A blocking caller may be able to send
+// nothing more until it has its answer, so its call ends any longer gathering.
+func (b *batcher) add(calls int, blocking bool, now time.Time) {
+	if blocking && !b.blocking.Load() {
+		b.blocking.Store(true)
+	}
+	period := time.Duration(b.gather.Load())
+	switch waiting := b.waiting.Add(int64(calls)); {
+	case period > 0 && blocking:
+		b.gather.Store(0)
 		b.flush()
-	} else if !b.timerRunning.Load() && b.timerRunning.CompareAndSwap(false, true) {
+	case b.isEnough(waiting):
+		b.flush()
+	case b.timerRunning.Load() || !b.timerRunning.CompareAndSwap(false, true):
+	case period > 0:
+		b.timer.Reset(period - max(now.Sub(b.epoch), 0)%period)
+	default:
 		b.timer.Reset(maxBatchDelay)
 	}
 }
 
 func (b *batcher) isEnough(waiting int64) bool {
 	unanswered := b.unanswered.Load()
+	if b.gather.Load() > 0 { // Callers that wait for their answers would send no more than they have had answered.
+		return unanswered < fewCalls || waiting >= min(2*unanswered, goodBatch)
+	}
 	return unanswered < busyConn || waiting*batchShare >= unanswered || waiting >= fullBatch
+}
+
+// plan chooses how long to gather, once some answers have come. It takes the time that those took on average, the calls that
+// were unanswered before them, and all the calls that the client has pending.
+func (b *batcher) plan(took time.Duration, unanswered int, pending int64) {
+	b.answerTime += (min(took, 4*maxGather) - b.answerTime) / 8
+	period := maxGather
+	for period > b.answerTime/2 {
+		period /= 2
+	}
+	if b.blocking.Swap(false) || pending < busyClient || period < minGather || took < time.Duration(unanswered)*sparseGap {
+		period = 0
+	}
+	if b.gather.Swap(int64(period)) > 0 && period == 0 && b.waiting.Load() > 0 {
+		b.flush()
+	}
 }
 
 // answersArrived wakes the writer if the calls that wait have become enough for a frame.

@@ -238,7 +238,9 @@ type answerBatch struct {
 	answers  []answer
 
 	done       completions
-	quickest   time.Duration // The shortest round trip of a call that the leader ran, or noRoundTrip.
+	ran        int           // The calls that the leader ran,
+	took       time.Duration // the sum of their round trips,
+	quickest   time.Duration // and the shortest of those, or noRoundTrip.
 	acceptedID bool          // The cell has accepted a request ID that the client dated.
 }
 
@@ -266,6 +268,7 @@ func (c *conn) receiveAnswers(body []byte, now time.Time) error {
 	}
 
 	c.pendingMu.Lock()
+	unanswered := c.pending.len
 	for i := range batch.answers {
 		batch.answers[i].call = c.pending.take(batch.answers[i].attempt.id)
 	}
@@ -273,7 +276,8 @@ func (c *conn) receiveAnswers(body []byte, now time.Time) error {
 	c.batcher.answersArrived()
 
 	batch.passToQueues()
-	if batch.quickest != noRoundTrip {
+	if batch.ran > 0 {
+		c.batcher.plan(batch.took/time.Duration(batch.ran), unanswered, c.router.pendingCalls.Load())
 		batch.from.roundTrip.observe(batch.quickest, now)
 		batch.from.patience.answered(len(batch.done))
 		c.router.runQueue.answered(len(batch.done), now.Sub(c.router.created))

@@ -102,7 +102,8 @@ func (q *rangeQueue) trimLines(w *window, now time.Time, done *completions) {
 		for b := range l.buckets {
 			for c := l.buckets[b].back; c != nil && !c.attempts.inDoubt(); c = l.buckets[b].back {
 				left := c.deadline.Sub(now)
-				if !w.isTooLong(l, l.ahead(c.position), left*3/4, left, now.Sub(q.router.created)) {
+				within := (left - time.Duration(w.attemptTime.Load())) * 2 / 3 // More than a new call is allowed, since paces vary.
+				if !w.isTooLong(l, l.ahead(c.position), within, left, now.Sub(q.router.created)) {
 					break
 				}
 				q.fail(c, reasonOverloaded, done)

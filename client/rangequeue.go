@@ -99,7 +99,7 @@ func (q *rangeQueue) submit(c *call, now time.Time) {
 
 func (q *rangeQueue) emptyInbox(now time.Time) {
 	wasIdle := q.idle()
-	added := 0
+	added, blocking := 0, false
 	for c := range q.inbox.takeAll {
 		switch {
 		case c.ended.Load(): // It was canceled in the inbox.
@@ -108,6 +108,7 @@ func (q *rangeQueue) emptyInbox(now time.Time) {
 		default:
 			q.unsent.push(c)
 			added++
+			blocking = blocking || c.group == nil
 		}
 	}
 	if added == 0 {
@@ -117,7 +118,7 @@ func (q *rangeQueue) emptyInbox(now time.Time) {
 		q.watch.becameBusy(now)
 	}
 	if q.offerToWriter() {
-		q.conn.batcher.add(added)
+		q.conn.batcher.add(added, blocking, now)
 	}
 }
 
@@ -300,7 +301,9 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 			q.cell.patience.suspectedNeedlessly(now.Sub(q.watch.progressAt))
 		}
 		q.watch.answered(now)
-		batch.quickest = min(batch.quickest, max(now.Sub(c.sentAt), 0))
+		took := max(now.Sub(c.sentAt), 0)
+		batch.quickest = min(batch.quickest, took)
+		batch.ran, batch.took = batch.ran+1, batch.took+took
 	}
 	switch step {
 	case deliver:

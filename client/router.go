@@ -188,7 +188,7 @@ func (r *router) connect(n *node, now time.Time) *conn {
 	c := &conn{
 		router:  r,
 		cancel:  cancel,
-		batcher: newBatcher(),
+		batcher: newBatcher(r.created),
 		node:    n,
 		queues:  map[*rangeQueue]struct{}{},
 		lookups: map[wire.CallID]lookup{},
