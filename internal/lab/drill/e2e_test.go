@@ -122,19 +122,29 @@ func TestARealOverloadIsNotTakenForAFailure(t *testing.T) {
 	}
 }
 
-// A test of package admission always shows this bug, in a model. A fix must also hold here.
+// One round of the two scenes has missed a target about three times in eight, so the test passes only if six in a row do not.
 func TestACellOfferedFiveTimesItsCapacityCompletesMostOfThatCapacity(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1893", Symptom: `the cell completed only`, ByChance: true, Soak: true}) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1893", Symptom: `a flood left only \d+%`, Soak: true}) {
 		return
 	}
-	o := drill.Options{Binary: fleettest.PlainBinary(t), Patience: fleettest.Patience, Only: []string{"five-times"}}
-	figures := pass(t, "overload", o).Figures
-	i := slices.IndexFunc(figures, func(f drill.Figure) bool { return f.Name == "five-times: % of its capacity that a cell completed" })
-	if i < 0 {
-		t.Fatalf("the drill did not say how much was completed: %v", figures)
+	const rounds = 6
+	o := drill.Options{Binary: fleettest.PlainBinary(t), Patience: fleettest.Patience, Only: []string{"five-times", "greedy-table"}, Rounds: rounds}
+	judged, loadWasLate := 0, false
+	for _, f := range pass(t, "overload", o).Figures {
+		switch _, name, _ := strings.Cut(f.Name, ": % "); name {
+		case "of its capacity that a cell completed", "of the others' traffic that was served":
+			if judged++; f.Missed() {
+				t.Errorf("a flood left only %.0f%%, want %.0f%% (%s)", f.Value, *f.Target, f.Name)
+			}
+		case "of the load that the generator sent on time":
+			loadWasLate = loadWasLate || f.Missed()
+		}
 	}
-	if figures[i].Missed() {
-		t.Errorf("the cell completed only %.0f%% of its capacity, want %.0f%%", figures[i].Value, *figures[i].Target)
+	if judged != 3*rounds {
+		t.Fatalf("the drill gave %d figures to judge, want %d", judged, 3*rounds)
+	}
+	if loadWasLate && !t.Failed() {
+		t.Skip("this machine could not offer the whole flood")
 	}
 }
 

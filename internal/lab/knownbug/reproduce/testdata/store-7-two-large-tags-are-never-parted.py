@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A range is never split for its size if its large tags all hash into one half of it.
 
-The positions of the tags north and south both begin with a zero bit. In the control, east, which begins with a one, takes south's place.
+The positions of the tags north and south both begin with a zero bit. The control has east, which begins with a one, in place of south.
 """
 
 import os

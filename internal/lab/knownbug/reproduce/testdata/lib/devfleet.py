@@ -36,7 +36,7 @@ class Fleet(Cli):
         self, cells: int, *node_flags: str, nodes: int = 3, batch: int = 0, more: Sequence[str] = (), small: bool = True, reserve: bool = False
     ) -> None:
         flags = ["--node-flag=" + flag for flag in (*(() if reserve else ("--no-disk-reserve",)), *(SMALL_NODES if small else ()), *node_flags)]
-        self.must("dev up --detach --netem=false --timeout=2m", f"--cells={cells}", f"--nodes={nodes}", f"--batch={batch}", *more, *flags)
+        self.must("dev up --detach --netem=false", f"--cells={cells}", f"--nodes={nodes}", f"--batch={batch}", *more, *flags)
         endpoints = self.must("endpoints")
         self.scheme, self.token = "https" if "--tls" in more else "http", endpoints["token"]
         self.addrs = {node["name"]: node["addr"] for node in endpoints["nodes"]}
