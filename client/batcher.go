@@ -18,13 +18,12 @@ const (
 const (
 	busyClient = 256                  // With fewer pending calls than this, a client's frames cost too little to matter.
 	sparseGap  = time.Millisecond / 6 // Calls that come closer together than this fill a frame within maxBatchDelay.
-	fewCalls   = 4                    // With fewer unanswered calls than this, a wait would gather no other.
 	goodBatch  = 32                   // A frame of this many costs little beside its calls.
 
 	// A connection gathers for at most half of the time that its answers take. The periods are powers of two, and end
 	// together, so that the writers share their wake-ups.
 	minGather = 2 * time.Millisecond
-	maxGather = 8 * time.Millisecond
+	maxGather = 16 * time.Millisecond
 )
 
 // A batcher decides when a connection's writer sends its next frame. It is safe for concurrent use.
@@ -60,7 +59,7 @@ func (b *batcher) add(calls int, blocking bool, now time.Time) {
 	if blocking && !b.blocking.Load() {
 		b.blocking.Store(true)
 	}
-	period := time.Duration(b.gather.Load())
+	period := b.period()
 	switch waiting := b.waiting.Add(int64(calls)); {
 	case period > 0 && blocking:
 		b.gather.Store(0)
@@ -75,10 +74,23 @@ func (b *batcher) add(calls int, blocking bool, now time.Time) {
 	}
 }
 
+// period returns how long the connection gathers for, or zero if that is no longer than maxBatchDelay.
+func (b *batcher) period() time.Duration { return time.Duration(b.gather.Load()) }
+
+// addFromLine is add for calls that have got places in a window. Those come a few at a time, and an overloaded node
+// can least afford small frames.
+func (b *batcher) addFromLine(now time.Time) {
+	if b.period() > 0 {
+		b.add(0, false, now)
+	} else {
+		b.flush()
+	}
+}
+
 func (b *batcher) isEnough(waiting int64) bool {
 	unanswered := b.unanswered.Load()
-	if b.gather.Load() > 0 { // Callers that wait for their answers would send no more than they have had answered.
-		return unanswered < fewCalls || waiting >= min(2*unanswered, goodBatch)
+	if b.period() > 0 { // Callers that wait for their answers would send no more than they have had answered.
+		return waiting >= min(2*unanswered, goodBatch)
 	}
 	return unanswered < busyConn || waiting*batchShare >= unanswered || waiting >= fullBatch
 }
@@ -94,7 +106,7 @@ func (b *batcher) plan(took time.Duration, unanswered int, pending int64) {
 	if b.blocking.Swap(false) || pending < busyClient || period < minGather || took < time.Duration(unanswered)*sparseGap {
 		period = 0
 	}
-	if b.gather.Swap(int64(period)) > 0 && period == 0 && b.waiting.Load() > 0 {
+	if b.gather.Swap(int64(period)) > 0 && period == 0 && b.timerRunning.Load() {
 		b.flush()
 	}
 }

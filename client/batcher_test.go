@@ -92,7 +92,7 @@ func TestABusyClientGathersForLongerOnItsSparseLinks(t *testing.T) {
 				callers.Wait()
 				wait := maxBatchDelay
 				if c.gathers {
-					wait = maxGather
+					wait = answerTime / 2
 					wantAtMost(t, "frames", f.node("a").frames-frames, calls/7)
 				}
 				wantAtMost(t, "the longest time", slices.Max(took), answerTime+wait)

@@ -150,7 +150,13 @@ func (q *rangeQueue) advance(now time.Time) {
 		return
 	}
 	wasScheduled := q.scheduled
-	if q.offerToWriter() && (!wasScheduled || q.resend.len > 0 || q.nextInLine() != nil) {
+	switch {
+	case !q.offerToWriter():
+	case q.admission.window.Load() != nil && !q.watch.probing:
+		if !wasScheduled || q.resend.len > 0 || q.nextInLine() != nil {
+			q.conn.batcher.addFromLine(now)
+		}
+	case !wasScheduled || q.resend.len > 0:
 		q.conn.batcher.flush() // These calls have already had to wait.
 	}
 	q.publishLoad(now)
@@ -516,6 +522,9 @@ func (q *rangeQueue) onTimer() {
 // nextLookup returns when next to ask who leads the range.
 func (q *rangeQueue) nextLookup() time.Time {
 	usualWait := q.usualWait() + q.cell.patience.load()
+	if q.conn != nil { // A link gathers because its answers take twice as long, and they then come further apart too.
+		usualWait += 2 * q.conn.batcher.period()
+	}
 	if oldest := q.inFlight.front; oldest != nil {
 		return q.watch.nextLookup(oldest.sentAt, usualWait)
 	}
