@@ -117,7 +117,7 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 	return wait
 }
 
-var errBusy = adminapi.Errorf(adminapi.Refused, "overloaded", "the controller is busy; nothing was changed")
+var errBusy = adminapi.Errorf(adminapi.Refused, adminapi.CodeOverloaded, "the controller is busy; nothing was changed")
 
 // change writes the delta that decide returns, if any.
 func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cell.Delta, error)) error {

@@ -431,7 +431,7 @@ func TestABackupOutlastsMovesButNotALossOfWrites(t *testing.T) {
 
 func TestAnElectionInTheDirectoryIsWaitedOut(t *testing.T) {
 	err := actor.ParseReply(actor.CellLeader(fleet.DirectoryCell), kv.Result{Code: kv.NoQuorum}, nil)
-	if isFinal(err) {
+	if adminapi.IsFinal(err) {
 		t.Errorf("a backup or a restore gives up on %v", err)
 	}
 }

@@ -11,7 +11,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
-	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -151,7 +149,7 @@ func persist(ctx context.Context, f Fleet, what any, attempt func(context.Contex
 		err := attempt(limited)
 		cancel()
 		switch {
-		case err == nil || isFinal(err):
+		case err == nil || adminapi.IsFinal(err):
 			return err
 		case time.Now().After(deadline):
 			return adminapi.Errorf(adminapi.Refused, CodeUnavailable, "gave up on %v after %v: %v", what, patience, err)
@@ -169,19 +167,6 @@ func whileAnswering(ctx context.Context, f Fleet) (context.Context, context.Canc
 		return context.WithTimeout(ctx, patience)
 	}
 	return context.WithTimeout(ctx, callTimeout)
-}
-
-// isFinal reports whether the fleet has refused in a way that does not pass by itself.
-func isFinal(err error) bool {
-	failure, ok := errors.AsType[*adminapi.Error](err)
-	if !ok || failure.Kind == adminapi.Unknown {
-		return false
-	}
-	switch failure.Code {
-	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoController, adminapi.CodeNoDirectory, adminapi.CodeOverloaded, actor.CodeUnreachable:
-		return false
-	}
-	return true
 }
 
 func call[Request, Reply any](ctx context.Context, f Fleet, method adminapi.Method[Request, Reply], request Request) (reply Reply, err error) {

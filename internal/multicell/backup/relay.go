@@ -69,23 +69,9 @@ func (r *Relay) CallNode(ctx context.Context, addr, method string, request, repl
 	return callWhileAnswering(ctx, adminapi.Client{Addr: addr, Token: r.finder.Token, HTTP: r.finder.HTTP}, method, request, reply)
 }
 
-func callWhileAnswering(ctx context.Context, node adminapi.Client, method string, request, reply any) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go cancelIfSilent(ctx, node, cancel)
-	return node.Call(ctx, method, request, reply)
-}
+// probe is patient, because its question may wait behind a page on a narrow link.
+var probe = adminapi.Probe{Every: callTimeout / 3, Timeout: callTimeout * 2 / 3}
 
-// cancelIfSilent ends a call once its node does not answer a question that needs no other node.
-func cancelIfSilent(ctx context.Context, node adminapi.Client, cancel func()) {
-	defer cancel()
-	for sleep(ctx, callTimeout/3) == nil {
-		limited, stop := context.WithTimeout(ctx, callTimeout*2/3)
-		_, err := node.Usage(limited)
-		silent := err != nil && limited.Err() != nil // A refusal is an answer too.
-		stop()
-		if silent {
-			return
-		}
-	}
+func callWhileAnswering(ctx context.Context, node adminapi.Client, method string, request, reply any) error {
+	return probe.While(ctx, node, func(ctx context.Context) error { return node.Call(ctx, method, request, reply) })
 }

@@ -223,7 +223,7 @@ func change(ctx context.Context, f Fleet, method string, request any) (refused b
 		inDoubt = inDoubt || !answered || failure.Kind == adminapi.Unknown
 		return err
 	})
-	return !inDoubt && isFinal(err) && !hasCode(err, CodeUnavailable), err
+	return !inDoubt && adminapi.IsFinal(err) && !hasCode(err, CodeUnavailable), err
 }
 
 // Run claims the fleet, makes the tables, and fills them. If it fails, it can be planned and run again.

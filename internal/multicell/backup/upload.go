@@ -103,7 +103,7 @@ func (b *Bucket) fill(ctx context.Context, r *reader, files []File) error {
 				piece, err = nodes.send(ctx, req)
 				return err
 			}
-			if attempt(ctx) != nil && !isFinal(err) { // A piece may take minutes, so patience counts from the first failure.
+			if attempt(ctx) != nil && !adminapi.IsFinal(err) { // A piece may take minutes, so patience counts from the first failure.
 				err = persist(ctx, r.fleet, req.Cursor.Part, attempt)
 			}
 			if err == nil {

@@ -160,7 +160,7 @@ func (d *ReceiverSet) shipped(t *actor.Task, req request) ([]eval.Shipped, error
 
 var (
 	errBusy     = adminapi.Errorf(adminapi.Refused, "stream_busy", "the standby is still applying the stream")
-	errNotReady = adminapi.Errorf(adminapi.Refused, "not_ready", "the standby has not caught up with its stream yet")
+	errNotReady = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the standby has not caught up with its stream yet")
 )
 
 // Dismiss deletes the rows of a stream that a map no longer has, and with them

@@ -81,7 +81,7 @@ func CallCommand(to Address, method string, body any) kv.Command {
 }
 
 // CodeUnreachable is the error of a call that its actor did not answer.
-const CodeUnreachable = "unreachable"
+var CodeUnreachable = adminapi.Passing("unreachable")
 
 // MethodOf returns the name of the method that a CallCommand calls, without reading its body.
 func MethodOf(cmd *kv.Command) string {

@@ -59,15 +59,15 @@ func (f Finder) Await(ctx context.Context, goal Goal, progress func(string)) (st
 	return status, err
 }
 
-// Retry repeats a call until it succeeds, cannot succeed, or ctx ends. It
-// tells progress each new reason for trying again.
+// Retry waits for a fleet to change so that a call succeeds, as it does while its nodes start. So it also repeats a refusal that
+// is final for now, and ends only if the request itself is wrong, or ctx ends. It tells progress each new reason for trying again.
 func Retry(ctx context.Context, progress func(string), call func(context.Context) error) error {
 	last := "no node has answered"
 	for {
 		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
 		err := call(attempt)
 		cancel()
-		if err == nil || isFinal(err) {
+		if err == nil || isWrongRequest(err) {
 			return err
 		}
 		if ctx.Err() == nil && err.Error() != last {
@@ -82,8 +82,7 @@ func Retry(ctx context.Context, progress func(string), call func(context.Context
 	}
 }
 
-// isFinal reports whether asking again cannot help.
-func isFinal(err error) bool {
+func isWrongRequest(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
 	return ok && (failure.Kind == Invalid || failure.Kind == NotFound || failure.Code == wire.RejectToken || failure.Code == wire.RejectForbidden)
 }

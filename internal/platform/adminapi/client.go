@@ -40,13 +40,12 @@ func (e *Error) Advise(format string, args ...any) *Error {
 	return e
 }
 
-// The codes of refusals that pass by themselves.
-const (
-	CodeNotJoined    = "not_joined" // The node is in no cell yet.
-	CodeNoController = "no_steward" // The metadata range does not answer.
-	CodeNotReady     = "not_ready"  // The metadata range is still forming.
-
-	CodeOverloaded = "overloaded" // The node is answering all the requests that it can.
+// The codes of refusals that any call may get.
+var (
+	CodeNotJoined    = Passing("not_joined") // The node is in no cell yet.
+	CodeNoController = Passing("no_steward") // The metadata range does not answer.
+	CodeNotReady     = Passing("not_ready")  // The metadata range is still forming.
+	CodeOverloaded   = Passing("overloaded") // The node is answering all the requests that it can.
 )
 
 // CodeWritesRefused is the code of a problem: a range has too few disks with room.

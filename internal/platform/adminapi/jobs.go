@@ -22,14 +22,18 @@ var (
 	MethodLookup      = Declare[LookupRequest, Lookup]("lookup", NeedKnown) // The one method that a task's own token may call.
 )
 
-// The codes of refusals about jobs.
+// The codes of a job's home that cannot take a call just now.
+var (
+	CodeNoScheduler = Passing("no_scheduler") // It does not answer.
+	CodeUnprotected = Passing("unprotected")  // The job's span waits for a standby.
+)
+
+// The codes of other refusals about jobs.
 const (
-	CodeUnknownJob  = "unknown_job"
-	CodeJobExists   = "job_exists"   // Another job has the name, and has not ended.
-	CodeNeverFits   = "never_fits"   // No node of the fleet is large enough.
-	CodeNoScheduler = "no_scheduler" // The job's home does not answer. It may pass.
-	CodeUnprotected = "unprotected"  // The job's span waits for a standby. It may pass.
-	CodePoolClosed  = "pool_closed"  // No pool that a preemptible job may use is open to it.
+	CodeUnknownJob = "unknown_job"
+	CodeJobExists  = "job_exists"  // Another job has the name, and has not ended.
+	CodeNeverFits  = "never_fits"  // No node of the fleet is large enough.
+	CodePoolClosed = "pool_closed" // No pool that a preemptible job may use is open to it.
 
 	CodePriorityTooHigh = "priority_too_high" // For the job's team.
 )

@@ -2,22 +2,15 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"net/url"
-	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const (
-	insistEvery = 200 * time.Millisecond
+const insistEvery = 200 * time.Millisecond
 
-	// While a call waits for its answer, its node is probed every probeEvery. The call is given up if a probe gets no
-	// answer within probeTimeout, which is far longer than a busy node needs to describe its own process.
-	probeEvery   = time.Second
-	probeTimeout = 5 * time.Second
-)
+// probe allows far longer than a busy node needs to describe its own process.
+var probe = adminapi.Probe{Every: time.Second, Timeout: 5 * time.Second}
 
 // insist makes a call that is safe to repeat, through whichever node answers best,
 // until it has a definite answer or ctx ends. A refusal that may pass is final
@@ -30,7 +23,7 @@ func (a *app) insist(ctx context.Context, changes bool, call func(context.Contex
 	tried := attempts{changes: changes}
 	for began := time.Now(); ; {
 		err := attempt(ctx, finder, changes, call)
-		if err == nil || !mayPass(err) {
+		if !mayPass(err) {
 			return tried.endWith(err)
 		}
 		tried.note(ctx, err)
@@ -55,39 +48,13 @@ func attempt(ctx context.Context, finder adminapi.Finder, changes bool, call fun
 		err = unanswered(exitRefused, node.PingDirectory(ctx))
 	}
 	if err == nil {
-		err = whileItAnswers(ctx, node, func(ctx context.Context) error { return call(ctx, contact{node, status}) })
+		err = probe.While(ctx, node, func(ctx context.Context) error { return call(ctx, contact{node, status}) })
 		err = unanswered(exitUnknown, err)
 	}
 	if err == nil || changes && classify(err).exit == exitUnknown {
 		return err
 	}
 	return asRefusal(classify(err), directoryIsSilent)
-}
-
-// whileItAnswers makes a call to a node, and gives it up if the node stops answering probes. TCP's keepalive does not
-// notice a process that is paused or hung, because its kernel still answers.
-func whileItAnswers(ctx context.Context, node adminapi.Client, call func(context.Context) error) error {
-	calling, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for pause(calling, probeEvery); answersProbe(calling, node); {
-			pause(calling, probeEvery)
-		}
-	}()
-	err := call(calling)
-	if err != nil && calling.Err() != nil && ctx.Err() == nil {
-		return &url.Error{URL: node.Addr, Err: fmt.Errorf("%s has stopped answering", node.Addr)}
-	}
-	return err
-}
-
-// answersProbe counts any prompt result as an answer. A broken connection ends the call by itself.
-func answersProbe(ctx context.Context, node adminapi.Client) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	node.Usage(ctx)
-	return ctx.Err() == nil
 }
 
 // asRefusal restates the failure of an attempt that cannot have changed anything.
@@ -103,9 +70,9 @@ func asRefusal(f *failure, directoryIsSilent bool) error {
 	return f
 }
 
+// mayPass reports whether a call has failed, and is worth making again.
 func mayPass(err error) bool {
-	f := classify(err)
-	return f.exit == exitUnknown || slices.Contains([]string{"unreachable", adminapi.CodeCellUnreachable, adminapi.CodeNoDirectory, adminapi.CodeNotReady}, f.code)
+	return err != nil && (classify(err).exit == exitUnknown || adminapi.IsPassing(classify(err).code))
 }
 
 func hasCode(err error, code string) bool { return err != nil && classify(err).code == code }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -54,5 +55,24 @@ func TestNothingWasChangedIsSaidOnce(t *testing.T) {
 	(&app{stderr: &stderr}).report(badUsage("the folder is another node's; nothing was changed"))
 	if strings.Count(stderr.String(), "was changed") != 1 {
 		t.Error(&stderr)
+	}
+}
+
+func TestACommandTriesAgainAfterEveryRefusalThatMayPass(t *testing.T) {
+	codes := []string{adminapi.CodeOverloaded, adminapi.CodeNoController, adminapi.CodeNotJoined, adminapi.CodeNoScheduler}
+	var calls atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/status") {
+			adminapi.Respond(w, adminapi.Status{Cells: []adminapi.CellStatus{{Quorum: true}}}, nil)
+		} else if n := int(calls.Add(1)); n <= len(codes) {
+			adminapi.Respond(w, nil, adminapi.Errorf(adminapi.Refused, codes[n-1], "not just now"))
+		} else {
+			adminapi.Respond(w, adminapi.JobStatus{JobSummary: adminapi.JobSummary{Name: "report", State: adminapi.Succeeded}}, nil)
+		}
+	}))
+	defer server.Close()
+	var stdout, stderr strings.Builder
+	if exit := Run(t.Context(), []string{"job", "wait", "report", "--addr=" + server.Listener.Addr().String()}, nil, &stdout, &stderr); exit != 0 {
+		t.Errorf("exit %d\n%s%s", exit, &stdout, &stderr)
 	}
 }

@@ -45,10 +45,10 @@ func (a *app) askJobs(ctx context.Context, changes bool, call func(context.Conte
 		node, _, err := finder.Find(ctx)
 		err = unanswered(exitRefused, err)
 		if err == nil {
-			err = whileItAnswers(ctx, node, func(ctx context.Context) error { return call(ctx, node) })
+			err = probe.While(ctx, node, func(ctx context.Context) error { return call(ctx, node) })
 			err = unanswered(ifSilent, err)
 		}
-		if !passes(err) {
+		if !mayPass(err) {
 			return tried.endWith(err)
 		}
 		tried.note(ctx, err)

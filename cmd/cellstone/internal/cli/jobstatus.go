@@ -197,7 +197,7 @@ func (a *app) lookup(ctx context.Context, req adminapi.LookupRequest) (found adm
 		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
 		found, err = adminapi.Client{Addr: finder.Addrs[i%len(finder.Addrs)], Token: finder.Token}.Lookup(attempt, req)
 		cancel()
-		if err = unanswered(exitRefused, err); !passes(err) || ctx.Err() != nil {
+		if err = unanswered(exitRefused, err); !mayPass(err) || ctx.Err() != nil {
 			return found, err
 		}
 		if i >= len(finder.Addrs) {
@@ -249,7 +249,7 @@ func (a *app) followJob(ctx context.Context, name string, done func(adminapi.Job
 	shown, shownAt, last := "", time.Now(), "no answer has come"
 	for interval := 20 * time.Millisecond; ctx.Err() == nil; interval = min(2*interval, 500*time.Millisecond) {
 		switch status, err = a.jobStatus(ctx, name, false); {
-		case err == nil && done(status), err != nil && !passes(err) && ctx.Err() == nil:
+		case err == nil && done(status), err != nil && !mayPass(err) && ctx.Err() == nil:
 			return status, err
 		case err == nil:
 			last = jobHeadline(status)
@@ -261,9 +261,4 @@ func (a *app) followJob(ctx context.Context, name string, done func(adminapi.Job
 		pause(ctx, interval)
 	}
 	return status, fmt.Errorf("%w; last seen: %s", context.Cause(ctx), last)
-}
-
-// passes reports whether a call about jobs is worth making again.
-func passes(err error) bool {
-	return err != nil && (mayPass(err) || hasCode(err, adminapi.CodeNoScheduler) || hasCode(err, adminapi.CodeUnprotected))
 }

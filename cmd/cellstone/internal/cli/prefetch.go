@@ -44,7 +44,7 @@ func (a *app) prefetch(ctx context.Context, name, pool string) error {
 	fetching.SetLimit(prefetchesAtOnce)
 	for _, node := range nodes {
 		fetching.Go(func() error {
-			err := whileItAnswers(ctx, node, func(ctx context.Context) error {
+			err := probe.While(ctx, node, func(ctx context.Context) error {
 				return adminapi.MethodFetchImage.Do(ctx, node, image)
 			})
 			if _, answered := errors.AsType[*adminapi.Error](err); !answered && ctx.Err() == nil {

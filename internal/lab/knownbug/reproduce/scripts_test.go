@@ -95,7 +95,6 @@ var scripts = []script{
 	{command: "known-62-lost-task-waits-for-a-preemptible-tasks-grace.py", bug: knownbug.Bug{ID: "known-62", Symptom: verdict, Soak: true}},
 	{command: "shop-13-new-cell-takes-services-out-of-a-region.py", bug: knownbug.Bug{ID: "shop-13", Symptom: verdict, Soak: true}},
 	{command: "tasks-18-silent-cell-slows-other-services-updates.py", bug: knownbug.Bug{ID: "tasks-18", Symptom: verdict, Soak: true}},
-	{command: "review-7203-job-wait-ends-at-one-overloaded-answer.py", bug: knownbug.Bug{ID: "review-7203", Symptom: verdict, Soak: true}},
 	{command: "tasks-14-one-jobs-secret-file-makes-nodes-unfit.py", bug: knownbug.Bug{ID: "tasks-14", Symptom: verdict, Soak: true}},
 	{command: "tasks-20-preemptible-job-never-fits-during-a-loan.py", bug: knownbug.Bug{ID: "tasks-20", Symptom: verdict, Soak: true}},
 	{command: "user-4-next-scheduled-run-hides-a-failed-runs-output.py", bug: knownbug.Bug{ID: "user-4", Symptom: verdict, Soak: true}},
