@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -72,7 +74,7 @@ func (s *Scheduler) acceptRun(t *actor.Task, f *file, due engine.Due) bool {
 
 // awaited returns the jobs that have succeeded, and one that has yet to. The error is Invalid if one never will.
 func (s *Scheduler) awaited(t *actor.Task, due engine.Due) (met []string, waitsFor string, err error) {
-	found, err := s.prerequisites(t, due.Name, due.After)
+	found, err := s.prerequisites(t, due.Name, due.After, due.Since)
 	if err != nil {
 		return nil, "", err
 	}
@@ -93,7 +95,10 @@ func (s *Scheduler) awaited(t *actor.Task, due engine.Due) (met []string, waitsF
 
 // prerequisites asks about the jobs that one waits for, and those that they wait for. It refuses a cycle. Two submissions
 // can close one unseen, so a job that is held looks again.
-func (s *Scheduler) prerequisites(t *actor.Task, of string, after []string) (map[string]engine.Prerequisite, error) {
+func (s *Scheduler) prerequisites(t *actor.Task, of string, after []string, since kv.Timestamp) (map[string]engine.Prerequisite, error) {
+	if !release.IsActive(release.Protocol15) {
+		since = 0
+	}
 	found := map[string]engine.Prerequisite{}
 	paths := map[string]string{}
 	for _, name := range after {
@@ -103,7 +108,7 @@ func (s *Scheduler) prerequisites(t *actor.Task, of string, after []string) (map
 		errs := make([]error, len(level))
 		actor.Each(t, level, func(t *actor.Task, name string) {
 			home := s.shardRoutes.home(s.shardRoutes.headOf(name))
-			found[name], errs[slices.Index(level, name)] = actor.Call[engine.Prerequisite](t, actor.CellLeader(home), methodPrerequisite, adminapi.JobRequest{Name: name}, patience)
+			found[name], errs[slices.Index(level, name)] = actor.Call[engine.Prerequisite](t, actor.CellLeader(home), methodPrerequisite, prerequisiteRequest{name, since}, patience)
 		})
 		var next []string
 		for i, name := range level {
@@ -140,13 +145,19 @@ func explainPrerequisite(name string, err error, direct bool) error {
 	return adminapi.Errorf(adminapi.Invalid, "bad_job", "after: %s", strings.TrimPrefix(failure.Message, "after: "))
 }
 
+// A prerequisiteRequest is from a job that has waited for another since some time.
+type prerequisiteRequest struct {
+	Name  string       `json:"name"`
+	Since kv.Timestamp `json:"since,omitempty"`
+}
+
 // prerequisite answers only with what a successor cannot take back.
-func (s *Scheduler) prerequisite(t *actor.Task, req adminapi.JobRequest) (engine.Prerequisite, error) {
+func (s *Scheduler) prerequisite(t *actor.Task, req prerequisiteRequest) (engine.Prerequisite, error) {
 	f, err := s.headOf(t, req.Name)
 	if err != nil {
 		return engine.Prerequisite{}, err
 	}
-	r, err := f.Prerequisite(req.Name)
+	r, err := f.Prerequisite(req.Name, req.Since)
 	if !f.stored(t, patience) || err != nil && f.Waiting() { // A shard that is waiting may yet be told of the job.
 		return r, s.unavailable()
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
-func release(count, parallel int, command string) string {
+func releaseOf(count, parallel int, command string) string {
 	return fmt.Sprintf("run name: web, kind: service, count: %d, update: {parallel: %d}, command: [%s]", count, parallel, command)
 }
 
@@ -39,8 +39,8 @@ func TestAnUpdateReplacesWhatIsDownFirst(t *testing.T) {
 	for _, next := range []string{"serve, v1", "serve, v3"} {
 		for broken := range 4 {
 			for parallel := 1; parallel <= 2; parallel++ {
-				s := newStory(t, "found 2 east", release(4, parallel, "serve, v1"), "pass 5s", release(4, parallel, fmt.Sprint("break, t", broken)), "pass 40s")
-				s.play(release(4, parallel, next), "kill-leader east")
+				s := newStory(t, "found 2 east", releaseOf(4, parallel, "serve, v1"), "pass 5s", releaseOf(4, parallel, fmt.Sprint("break, t", broken)), "pass 40s")
+				s.play(releaseOf(4, parallel, next), "kill-leader east")
 				if least := s.leastHealthy(30 * time.Second); least < 4-parallel {
 					t.Errorf("with task %d broken, an update to %q, %d at a time, left %d tasks healthy", broken, next, parallel, least)
 				}
@@ -51,15 +51,15 @@ func TestAnUpdateReplacesWhatIsDownFirst(t *testing.T) {
 }
 
 func TestBadUpdatesInARowTakeDownOneTask(t *testing.T) {
-	s := newStory(t, "found 2 east", release(4, 1, "break, t2"), "pass 5s")
+	s := newStory(t, "found 2 east", releaseOf(4, 1, "break, t2"), "pass 5s")
 	for i := range 12 {
-		s.expect(t, "web: updated", release(4, 1, fmt.Sprint("ail, v", i)))
+		s.expect(t, "web: updated", releaseOf(4, 1, fmt.Sprint("ail, v", i)))
 		if least := s.leastHealthy(5 * time.Second); least != 3 {
 			t.Fatalf("update %d left %d tasks healthy", i, least)
 		}
 		s.expect(t, "the update waits for task 2", "kill-leader east", "pass 3s", "status web")
 	}
-	s.play(release(4, 1, "serve"), "pass 20s")
+	s.play(releaseOf(4, 1, "serve"), "pass 20s")
 	s.expectUpdated(t)
 }
 

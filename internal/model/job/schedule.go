@@ -55,9 +55,7 @@ func (s Schedule) Timetable() (t Timetable, err error) {
 func (t Timetable) After(last time.Time) time.Time {
 	const everyHour = 1<<24 - 1
 	if t.cron.(*cron.SpecSchedule).Hour&everyHour == everyHour {
-		if next := t.cron.Next(last.In(t.zone)); !next.IsZero() {
-			return next.UTC()
-		}
+		return t.firstShownAfter(last)
 	}
 	const longestJump = 3 * time.Hour
 	var first time.Time
@@ -75,6 +73,24 @@ func (t Timetable) After(last time.Time) time.Time {
 		if !first.IsZero() && shown.Sub(clockOf(first.In(t.zone))) > longestJump {
 			return first.UTC()
 		}
+	}
+}
+
+// firstShownAfter returns the first moment at which the zone's clocks show a time of the schedule. The library would lose a day
+// that has no midnight, so it searches each stretch between two jumps with that stretch's fixed offset.
+func (t Timetable) firstShownAfter(last time.Time) time.Time {
+	for from := last.Truncate(time.Second).Add(time.Second).In(t.zone); ; {
+		_, end := from.ZoneBounds()
+		if end.IsZero() {
+			end = from.AddDate(4, 0, 0) // Within what the library searches.
+		} else if !end.After(from) { // ZoneBounds leaves out the last day of some leap years.
+			end = from.Add(time.Hour)
+		}
+		next := t.cron.Next(from.Add(-time.Second).In(time.FixedZone(from.Zone())))
+		if !next.IsZero() && next.Before(end) {
+			return next.UTC()
+		}
+		from = end
 	}
 }
 

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,27 @@ func TestTimesRiseInZonesWithOddJumps(t *testing.T) {
 			}
 			if count != perYear {
 				t.Errorf("%q in %s comes %d times in a year", cron, zone, count)
+			}
+		}
+	}
+}
+
+func TestAnHourlyScheduleComesInEveryHourOfADayWithAJump(t *testing.T) {
+	for _, zone := range []string{"Africa/Cairo", "Asia/Beirut", "America/Santiago", "Australia/Lord_Howe", "Europe/Paris"} {
+		for _, day := range []time.Weekday{time.Sunday, time.Friday} {
+			table, err := Schedule{Cron: fmt.Sprintf("15 * * * %d", day), Zone: zone}.Timetable()
+			if err != nil {
+				t.Fatal(err)
+			}
+			// The end of a leap year that the zone's file does not list is a trap of its own.
+			last := time.Date(2039, 12, 1, 0, 0, 0, 0, time.UTC)
+			for at := last.Add(15 * time.Minute); at.Year() < 2042; at = at.Add(15 * time.Minute) {
+				if shown := at.In(table.zone); shown.Weekday() != day || shown.Minute() != 15 {
+					continue
+				}
+				if last = table.After(last); !last.Equal(at) {
+					t.Fatalf("in %s, %v comes in place of %v", zone, last, at)
+				}
 			}
 		}
 	}

@@ -84,6 +84,8 @@ type Due struct {
 	Serial    job.LeaseEpoch
 	Scheduled time.Time // Zero without a schedule.
 	After     []string  // Those that have yet to be seen to succeed.
+
+	Since kv.Timestamp // When it began to wait for those.
 }
 
 // KeepTime accepts the runs that are due, and fails the jobs that are past their time limits. It returns those that are held.
@@ -96,7 +98,7 @@ func (d *Shard) KeepTime() (due []Due) {
 		}
 		if p.Held && p.Outcome == "" && wall >= p.Scheduled {
 			unmet := slices.DeleteFunc(slices.Clone(p.Spec.After), func(other string) bool { return slices.Contains(p.Met, other) })
-			due = append(due, Due{name, p.Serial, timeOf(p.Scheduled), unmet})
+			due = append(due, Due{name, p.Serial, timeOf(p.Scheduled), unmet, cmp.Or(p.Scheduled, p.Submitted)})
 		}
 	}
 	return due
@@ -241,13 +243,13 @@ func (p *part) describeRuns(present adminapi.JobState) []adminapi.JobRun {
 
 // A Prerequisite is what the head of one job says to another that waits for it.
 type Prerequisite struct {
-	Outcome adminapi.JobState `json:"outcome,omitempty"` // Of its latest run, once that has ended.
+	Outcome adminapi.JobState `json:"outcome,omitempty"` // Of the run that the other waits for, once that has ended.
 	NextRun time.Time         `json:"next_run,omitzero"`
 	After   []string          `json:"after,omitempty"` // Those that it waits for, or will.
 }
 
-// Prerequisite describes a job at its head.
-func (d *Shard) Prerequisite(name string) (r Prerequisite, err error) {
+// Prerequisite describes a job at its head, for one that has waited since some time. Zero stands for now.
+func (d *Shard) Prerequisite(name string, since kv.Timestamp) (r Prerequisite, err error) {
 	p, err := d.head(name)
 	if err != nil {
 		return r, err
@@ -255,11 +257,40 @@ func (d *Shard) Prerequisite(name string) (r Prerequisite, err error) {
 	if p.Spec.Kind != job.Batch {
 		return r, adminapi.Errorf(adminapi.Invalid, "bad_job", "after: %s is a service, which never succeeds", name)
 	}
-	if r.NextRun = p.nextRun(); p.Ended != 0 {
-		r.Outcome = p.Outcome
-	}
+	r.NextRun, r.Outcome = p.nextRun(), p.outcomeSince(since)
 	if p.Next != 0 || p.Held && p.Outcome == "" {
 		r.After = p.Spec.After
 	}
 	return r, nil
+}
+
+// outcomeSince returns the outcome of the run that a job has waited for since some time, or nothing until that has ended. The next
+// run may have taken its place before the job asks again.
+func (p *part) outcomeSince(since kv.Timestamp) adminapi.JobState {
+	if p.Spec.Schedule != nil && p.Next == 0 && p.Ended != 0 {
+		return adminapi.Stopped // Whatever its last run did.
+	}
+	if since != 0 && p.Scheduled > since && p.Submitted > since {
+		if run, found := p.runFor(since); found {
+			return run.State
+		}
+	}
+	if p.Ended == 0 {
+		return ""
+	}
+	return p.Outcome
+}
+
+// runFor returns the past run that was the latest at some time. If that time was missed or came before them all, it is the first after it.
+func (p *part) runFor(at kv.Timestamp) (run pastRun, found bool) {
+	for _, r := range p.Runs {
+		switch {
+		case r.State == adminapi.Skipped:
+		case r.Scheduled > at && found:
+			return run, true
+		default:
+			run, found = r, r.State != adminapi.Missed
+		}
+	}
+	return run, found
 }
