@@ -124,6 +124,8 @@ type feedPart struct {
 	caughtUp bool  // It has reached the end at some time.
 	stalled  error // Of its last request.
 
+	withheld withheldRecords
+
 	ahead   readAhead
 	excerpt *excerptRequest // The request, unless it is the part's own.
 	feedAnswer
@@ -259,7 +261,7 @@ func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
 		for i := range page.Changes {
 			size += len(page.Changes[i].Key) + len(page.Changes[i].Value) + changeOverhead
 		}
-		news = news || err != nil || len(batch.Changes)+len(batch.Dropped) > 0 || !f.saidCaughtUp && f.caughtUp()
+		news = news || err != nil || p.stalled != nil || len(batch.Changes)+len(batch.Dropped) > 0 || !f.saidCaughtUp && f.caughtUp()
 	}
 	if f.err != nil && len(batch.Changes)+len(batch.Dropped) == 0 {
 		return batch, f.err
@@ -385,9 +387,35 @@ func (f *Feed) take(p *feedPart, page *changefeed.Page, err error, batch *Change
 		p.pause = min(max(minFeedPause, 2*p.pause), maxFeedPause)
 	}
 	p.stalled, p.due, p.behind = nil, time.Now().Add(p.pause), !page.CaughtUp && len(page.Changes) > 0
-	caughtUp := p.ahead.note(page, &p.feedAnswer) || page.CaughtUp
+	caughtUp := p.ahead.note(page, &p.feedAnswer) || page.CaughtUp && page.Withheld == 0
 	f.replace(p, page.Parts)
-	p.caughtUp = p.caughtUp || caughtUp
+	if p.caughtUp = p.caughtUp || caughtUp; !p.caughtUp && page.CaughtUp {
+		p.awaitWithheld(page.Withheld)
+	}
+}
+
+// withheldRecords are those of a durable shard that a part first found to be waiting for a second cell. Some may have been
+// acknowledged, so the part has not caught up until it has passed them. It need not wait for later ones, of which there are always some.
+type withheldRecords struct {
+	log   keyspace.Position
+	end   uint64
+	since time.Time // Zero if it has found none.
+}
+
+// withheldPatience is far longer than a second cell needs.
+const withheldPatience = 3 * time.Second
+
+var reasonWithheld = reason{code: kv.NoStandby.String(), message: "some changes cannot be shown until a second cell has them"}
+
+// awaitWithheld is for a part that has had all that its log may show.
+func (p *feedPart) awaitWithheld(count uint64) {
+	w := &p.withheld
+	if w.since.IsZero() || w.log != p.Position() {
+		*w = withheldRecords{p.Position(), p.NextRecord() + count, time.Now()}
+	}
+	if p.caughtUp = p.NextRecord() >= w.end; !p.caughtUp && time.Since(w.since) > withheldPatience {
+		p.stalled, p.due = reasonWithheld.as(ErrRefused), time.Now().Add(feedRetryPause)
+	}
 }
 
 func endsForGood(failure *Error) bool {

@@ -249,7 +249,15 @@ func TestChangeFeedsInAFleet(t *testing.T) {
 		sh.ok("delete", keys[1])
 		sh.ok("put", keys[2], "dropped 2")
 		expectCopy("dropped 0\ndropped 2\n")
+		cursor := sh.ok("changes").cursor()
 		sh.dev("kill east-1")
+		live := "live"
+		for sh.ok("locate", live).object()["home"] != "west-1" {
+			live += "+"
+		}
+		sh.ok("put", live, "v")
+		sh.ok("delete", live)
+		sh.run("changes", "--after="+cursor).exits(3).has(`{"more": true, "changes": [{"key": %q}, {"deleted": true}], "error": {}}`, live)
 		sh.ok("cell", "failover", "east-1", "--max-loss=10m")
 		expectCopy("kept 0\nkept 1\n")
 	})

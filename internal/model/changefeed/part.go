@@ -79,7 +79,8 @@ type Page struct {
 	Dropped  *Dropped // It concerns the changes of earlier pages.
 	Changes  []Change
 	Parts    []Part // They take the place of the part that asked.
-	CaughtUp bool   // The last of those has had every change that was acknowledged before the request was sent.
+	CaughtUp bool   // The last of those has had every change that was acknowledged before the request was sent, but for Withheld.
+	Withheld uint64 // With CaughtUp: how many records its log has that may not be shown yet.
 	Backlog  Backlog
 }
 
@@ -139,7 +140,7 @@ func (p Part) advance(a *answer) (page Page, err error) {
 	if a.verdict != goesOn {
 		return Page{}, errorOfVerdict[a.verdict]
 	}
-	page = Page{CaughtUp: a.caughtUp, Backlog: p.backlogAfter(a)}
+	page = Page{CaughtUp: a.caughtUp, Withheld: a.withheld(), Backlog: p.backlogAfter(a)}
 	if a.dropped != nil {
 		page.Dropped = &Dropped{Segment: p.segment, After: *a.dropped}
 		if p.scan.state != noScan && p.scan.through.After(*a.dropped) {

@@ -102,6 +102,16 @@ type answer struct {
 	blocks   []byte  // Each is an epoch, and a block after its length.
 }
 
+// withhold says that the log has so many records beyond the last place, and that the first may not be shown yet. The answer then has
+// caughtUp and no left, so that a consumer pauses. The count takes the place of recordSize, which means nothing without left.
+func (a *answer) withhold(records uint64) { a.left, a.recordSize = 0, withheldBase+records }
+
+const withheldBase = 1 << 32 // No record is so large.
+
+func (a *answer) withheld() uint64 {
+	return max(a.recordSize, withheldBase) - withheldBase
+}
+
 func (a *answer) encode() []byte {
 	b := make([]byte, 0, len(a.blocks)+(1+len(a.places))*4*minPlaceSize)
 	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, a.verdict), a.lossEpoch), a.caughtUp)

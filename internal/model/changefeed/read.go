@@ -265,7 +265,9 @@ func (r *reader) readPage() error {
 		r.epoch = 0
 		r.answer.places, r.answer.caughtUp = append(r.answer.places, r.place), r.next == l.next || withheld
 	}
-	if r.next > first && !withheld {
+	if withheld {
+		r.answer.withhold(l.next - r.next)
+	} else if r.next > first {
 		r.answer.left, r.answer.recordSize = l.next-r.next, uint64(room-r.room)/(r.next-first)
 	}
 	return nil

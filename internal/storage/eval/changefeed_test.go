@@ -159,6 +159,15 @@ func TestAnExpiryIsInTheFeedWhetherTheSweepOrAWriteFindsIt(t *testing.T) {
 	r.mustGet("swept=1", "replaced=1", "replaced expired", "replaced=2", "swept expired")
 }
 
+// Redis's EXPIRE with no time left gives the first date.
+func TestTheExpiryOfAnEmptyValueIsInTheFeedWhateverItsDate(t *testing.T) {
+	r := newFeedRig(t)
+	r.write("flag", "")
+	r.batch(command(kv.Op{Kind: kv.Expire, Key: []byte("flag"), Until: 1}))
+	r.sweepAfter(time.Minute / 2)
+	r.mustGet("flag=", "flag=", "flag expired")
+}
+
 func TestACursorIsTooOldOnlyIfItHasMissedAChange(t *testing.T) {
 	r := newFeedRig(t)
 	behind := r.part

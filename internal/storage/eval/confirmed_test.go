@@ -54,6 +54,9 @@ func TestTheFeedOfADurableShardStopsAtWhatTheStandbyHas(t *testing.T) {
 	first := r.write("{east/0}/cart/first", "v").Clock
 	r.write("{east/0}/cart/second", "v")
 	expect(0)
+	if page, _ := r.part.Advance(&r.batch(command(r.part.Request(1)))[0]); page.Withheld != 2 || page.Backlog.End != 0 {
+		t.Errorf("two records are withheld, and the page is %+v", page)
+	}
 	r.pull(eval.Pull{Follower: standbyCopy, Copied: first})
 	expect(1)
 	r.batch(command(kv.Op{Kind: kv.Delete, Key: []byte("{east/0}/durable")}))

@@ -26,12 +26,12 @@ func (e *Evaluator) lead() kv.Timestamp { return e.leadOver(e.now.Wall) }
 func (e *Evaluator) date() kv.Timestamp { return e.batch.Meta.Time - e.lead() }
 
 // shiftExpiry moves an expiry. Zero means never, so it is neither moved nor ever the result of a move.
-// A tombstone stays one.
+// A tombstone stays one, and no other row becomes one.
 func shiftExpiry(expires, by kv.Timestamp) kv.Timestamp {
 	if expires == 0 || expires == tombstoneExpiry || by == 0 {
 		return expires
 	}
-	return max(expires+by, 1)
+	return max(expires+by, tombstoneExpiry+1)
 }
 
 // inRangeTime converts the date that a client's operation gives, if it gives one.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,9 +109,9 @@ func (r *changesRun) options() (client.FeedOptions, error) {
 // printWhole prints one object.
 func (r *changesRun) printWhole(ctx context.Context, feed *client.Feed) error {
 	var whole client.ChangeBatch
-	for size := 0; !whole.CaughtUp && size < maxListedBytes; {
+	for size := 0; !whole.CaughtUp && whole.Stalled == nil && size < maxListedBytes; {
 		batch, err := feed.Next(ctx)
-		if err = errors.Join(err, batch.Stalled); err != nil {
+		if err != nil {
 			return err
 		}
 		whole.Append(batch)
@@ -119,7 +120,7 @@ func (r *changesRun) printWhole(ctx context.Context, feed *client.Feed) error {
 			size += len(c.Key) + len(c.Value) + overhead
 		}
 	}
-	return r.print(whole, feed.Cursor())
+	return cmp.Or(r.print(whole, feed.Cursor()), whole.Stalled)
 }
 
 func (r *changesRun) printEach(ctx context.Context, feed *client.Feed) (err error) {
@@ -158,6 +159,10 @@ func (r *changesRun) print(batch client.ChangeBatch, cursor client.FeedCursor) e
 		dropped = append(dropped, fields{"first": d.First.String(), "last": d.Last.String(), "after_epoch": d.AfterEpoch, "after_version": d.AfterVersion})
 	}
 	object := fields{"changes": changes, "dropped": dropped, "cursor": cursor, "more": !batch.CaughtUp}
+	if batch.Stalled != nil && !r.follow {
+		f := classify(batch.Stalled)
+		object["error"] = errorObject{f.code, f.outcome(), r.app.redact(f.detail), ""}
+	}
 	err := r.app.print(object, func(w io.Writer) { writeChanges(w, batch) })
 	if err != nil || r.cursorFile == "" {
 		return err

@@ -11,8 +11,6 @@ const verdict = `BUG: .+`
 var scripts = []script{
 	// Wrong answers.
 	{command: "fleetrec-1-stale-node-hides-a-new-cells-orders.py", bug: knownbug.Bug{ID: "fleetrec-1", Symptom: verdict, Soak: true}},
-	{command: "api-5-feed-never-removes-an-empty-key.py", bug: knownbug.Bug{ID: "api-5", Symptom: verdict, Soak: true}},
-	{command: "api-9-caught-up-feed-lacks-a-hold.py", bug: knownbug.Bug{ID: "api-9", Symptom: verdict, Soak: true}},
 	{command: "shown-5-sure-salvage-omits-lost-writes.py", bug: knownbug.Bug{ID: "shown-5", Symptom: verdict, Soak: true}},
 	{command: "fleetrec-6-lag-limit-admits-writes-far-beyond-it.py", bug: knownbug.Bug{ID: "fleetrec-6", Symptom: verdict, Soak: true}},
 	{command: "ops-5-status-is-healthy-while-every-shard-is-closed.py", bug: knownbug.Bug{ID: "ops-5", Symptom: verdict, Soak: true}},
@@ -33,9 +31,6 @@ var scripts = []script{
 	{command: "user-5-restore-refuses-its-own-advice.py", bug: knownbug.Bug{ID: "user-5", Symptom: verdict, Soak: true}},
 
 	// Jobs that do the wrong thing.
-	{command: "review-7202-hourly-schedule-skips-a-whole-day.py", bug: knownbug.Bug{ID: "review-7202", Symptom: verdict, Soak: true}},
-	{command: "tasks-2-job-runs-after-a-stopped-schedule.py", bug: knownbug.Bug{ID: "tasks-2", Symptom: verdict, Soak: true}},
-	{command: "tasks-5-job-runs-after-a-run-that-failed.py", bug: knownbug.Bug{ID: "tasks-5", Symptom: verdict, Soak: true}},
 	{command: "tasks-4-rollback-undoes-an-earlier-release.py", bug: knownbug.Bug{ID: "tasks-4", Symptom: verdict, Soak: true}},
 	{command: "tasks-17-automatic-rollback-goes-back-two-releases.py", bug: knownbug.Bug{ID: "tasks-17", Symptom: verdict, Soak: true}},
 	{command: "user-2-rollback-keeps-the-bad-releases-count.py", bug: knownbug.Bug{ID: "user-2", Symptom: verdict, Soak: true}},
@@ -82,7 +77,6 @@ var scripts = []script{
 	{command: "api-2-running-consumer-gets-cursor-too-old.py", bug: knownbug.Bug{ID: "api-2", Symptom: verdict, Soak: true}},
 	{command: "fleetrec-8-new-cell-and-failover-end-every-cursor.py", bug: knownbug.Bug{ID: "fleetrec-8", Symptom: verdict, Soak: true}},
 	{command: "shown-13-dead-cell-holds-up-an-old-cursors-other-keys.py", bug: knownbug.Bug{ID: "shown-13", Symptom: verdict, Soak: true}},
-	{command: "api-4-one-dead-cell-holds-up-all-changes.py", bug: knownbug.Bug{ID: "api-4", Symptom: verdict, Soak: true}},
 	{command: "api-3-listing-stops-at-its-own-cursor.py", load: "holds", bug: knownbug.Bug{ID: "api-3", Symptom: verdict, Soak: true}},
 	{command: "ops-11-drop-of-a-shared-table-waits-for-a-lost-standby.py", bug: knownbug.Bug{ID: "ops-11", Symptom: verdict, Soak: true}},
 	{command: "shown-18-feed-halves-what-a-request-may-store.py", bug: knownbug.Bug{ID: "shown-18", Symptom: verdict, Soak: true}},
