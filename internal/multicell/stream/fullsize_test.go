@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -34,10 +35,13 @@ type model struct {
 
 	receiver *modelNode
 	others   map[modelPlace]*modelNode
+	deposed  []*modelNode
 	timed    bool
 	crowded  bool                  // The home says that it is overloaded.
 	refuses  func(kv.Command) bool // Optional.
 	queueing time.Duration         // What each command inside the standby waits, apart from calls.
+
+	machines *modelMachines // Optional.
 
 	connecting time.Duration // From a node's first command for the other cell until any leaves.
 
@@ -119,6 +123,8 @@ type modelNode struct {
 	commands  int
 	outbox    []func()
 	connected time.Duration // Zero until it has begun to connect.
+	machine   int           // See modelMachines.
+	deposed   bool
 }
 
 func newModel(ranges int) *model {
@@ -136,7 +142,7 @@ func newModel(ranges int) *model {
 
 func (m *model) close() {
 	m.receiver.scheduler.Close()
-	for _, n := range m.others {
+	for _, n := range slices.AppendSeq(m.deposed, maps.Values(m.others)) {
 		n.scheduler.Close()
 	}
 }
@@ -148,7 +154,7 @@ func (m *model) newNode(cell string, leads bool) *modelNode {
 		Cell: cell, Interval: 50 * time.Millisecond, Memory: 512 << 20, Rand: m.dice, Logger: slog.New(slog.DiscardHandler),
 		Origin: fleet.Reading{Clock: 1},
 		Nodes:  func() int { return 1500 },
-		Leads:  func(table keyspace.TableID, _ keyspace.Position) bool { return leads || table != fleet.StreamTable },
+		Leads:  func(table keyspace.TableID, _ keyspace.Position) bool { return !n.deposed && (leads || table != fleet.StreamTable) },
 	})
 	n.methods = n.set.Methods()
 	return n
@@ -207,6 +213,7 @@ func (n *modelNode) Exec(cell string, cmd kv.Command, _ time.Duration, done func
 		n.linkBytes += far * (len(cmd.Ops[0].Value) + len(append(result.Items, kv.Item{})[0].Value))
 		n.at(n.now+delay, func() {
 			done(result)
+			n.machines.receive(n, far*len(append(result.Items, kv.Item{})[0].Value))
 			n.runBy(n.now)
 		})
 	}
@@ -220,7 +227,9 @@ func (n *modelNode) Exec(cell string, cmd kv.Command, _ time.Duration, done func
 	} else if far == 1 && n.now < n.connected {
 		outward += n.connected - n.now + 2*modelFarDelay // TCP starts slowly, so the first answer comes alone.
 	}
-	n.outbox = append(n.outbox, func() { n.at(n.busyUntil+outward, func() { n.serve(cell, cmd, reply) }) })
+	n.outbox = append(n.outbox, func() {
+		n.at(n.busyUntil+outward, func() { n.machines.carry(n, cell, cmd, func() { n.serve(cell, cmd, reply) }) })
+	})
 }
 
 func (m *model) serve(cell string, cmd kv.Command, reply func(kv.Result)) {
@@ -233,6 +242,7 @@ func (m *model) serve(cell string, cmd kv.Command, reply func(kv.Result)) {
 		place := modelPlace{cell, cmd.Position()}
 		if m.others[place] == nil {
 			m.others[place] = m.newNode(cell, false)
+			m.others[place].machine = m.machines.of(m, cmd)
 		}
 		other := m.others[place]
 		other.scheduler.Go(func(t *actor.Task) { reply(other.methods.Serve(t, &cmd)) })
