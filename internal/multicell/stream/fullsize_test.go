@@ -278,7 +278,7 @@ func (m *model) pull(i int, p *eval.Pull) (answer eval.Pulled, entries []byte) {
 	sent := sort.Search(len(r.backlog), func(i int) bool { return eval.ClockOf(r.backlog[i]) > answer.From })
 	for _, entry := range r.backlog[sent:] {
 		clock := eval.ClockOf(entry)
-		if len(entries)+len(entry) > min(p.Room, p.Limit) {
+		if size := len(entries) + len(entry); size > p.Room || size > p.Limit && len(entries) > 0 {
 			answer.To, answer.NextSize = clock-1, len(entry)
 			break
 		}
