@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+)
 
 const (
 	// A segment is written twice, and the standby's clients may wait behind either write. They suffer from 40 ms on.
@@ -20,7 +24,9 @@ const (
 type burden struct {
 	crowded bool   // A range of the standby has said so, since the last segment.
 	began   moment // Of the segment that is being stored and applied, if there is one.
-	rate    int    // The bytes of entries a second at which the last segment was; see note.
+
+	rate       int // The bytes of entries a second at which a recent segment was; see note.
+	measuredAt time.Duration
 
 	round time.Duration // What that segment's head took, if it was stored by itself, or zero.
 
@@ -38,13 +44,26 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	b.crowded, b.began = false, moment{}
 	// A segment of any size waits for three rounds: its parts, its head and its shipments. If those counted, slow rounds
 	// would keep the segments small, and small segments would keep the rate low.
-	fixed := min(3*b.round, took/2)
-	b.rate, b.round = int(float64(entryBytes(shipments))/max(took-fixed, time.Millisecond).Seconds()), 0
+	fixed, size := min(3*b.round, took/2), entryBytes(shipments)
+	rate := int(float64(size) / max(took-fixed, time.Millisecond).Seconds())
+	// A segment of one part takes only those rounds, and does not show that a larger one would be slow. One comes after any
+	// hitch, just when there is a backlog to carry.
+	if size > maxApply || rate > b.rate || now-b.measuredAt > fleet.StallAfter {
+		b.rate, b.measuredAt = rate, now
+	}
+	b.round = 0
 	if crowded && (slow || b.careful(now)) { // Segments that are quick only because it is careful are no reason to stop.
 		b.carefulUntil = now + carefulFor
 	}
 	if crowded && slow && entryBytes(shipments) >= heavyEntries {
 		b.yieldUntil = now + 2*took // The next segment may be larger.
+	}
+}
+
+// inherit raises the rate to one that another has reached.
+func (b *burden) inherit(rate int, now time.Duration) {
+	if rate > b.rate {
+		b.rate, b.measuredAt = rate, now
 	}
 }
 

@@ -41,7 +41,9 @@ type preparedSegment struct {
 	number    uint64
 	shipments []shipment
 	progress  progress // The member's, once it is committed.
-	at        time.Duration
+
+	// took leaves out the wait for the other workers. Otherwise each would take itself for slow, and slow down.
+	took time.Duration
 }
 
 const (
@@ -252,7 +254,8 @@ func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error 
 	m := w.member
 	shipments, rest := m.preview(p.Through)
 	rest.noteBoundaryEntries()
-	w.prepared = preparedSegment{number: p.Segment, shipments: shipments, progress: rest.progress, at: t.Now()}
+	w.prepared = preparedSegment{number: p.Segment, shipments: shipments, progress: rest.progress}
+	defer func(began time.Duration) { w.prepared.took = t.Now() - began }(t.Now())
 	m.Through = max(m.Through, p.Through)
 	news.Number, news.Complete = number(shipments, p.Number), complete([]*member{rest}, p.Through)
 	news.BoundaryEntries = rest.BoundaryEntries
@@ -271,7 +274,7 @@ func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error 
 }
 
 func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
-	done := w.prepared
+	done, began := w.prepared, t.Now()
 	if done.number != c.Segment {
 		return adminapi.Errorf(adminapi.Refused, "not_prepared", "the worker has not stored segment %d", c.Segment)
 	}
@@ -282,7 +285,7 @@ func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
 		// The coordinator's map may be older, and it would then state a lag for the copy as if it had the segment.
 		return adminapi.Errorf(adminapi.Refused, "copy_given_up", "the fleet's map no longer has the partition's copy")
 	}
-	w.noteSegment(done.shipments, done.at, t.Now())
+	w.noteSegment(done.shipments, done.took+t.Now()-began, t.Now())
 	w.member.BoundaryEntries, w.member.SealedIn = done.progress.BoundaryEntries, c.SealedIn
 	applied := w.member.progress
 	applied.Through = done.progress.Through
