@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -128,6 +129,7 @@ type modelNode struct {
 }
 
 func newModel(ranges int) *model {
+	release.Advance(release.Stage{Active: release.Newest})
 	m := &model{dice: rand.New(rand.NewPCG(1, 2)), home: make([]modelHomeRange, ranges), standby: make([]eval.Applied, ranges)}
 	m.receiver = m.newNode("standby", true)
 	m.others = map[modelPlace]*modelNode{}
@@ -154,7 +156,9 @@ func (m *model) newNode(cell string, leads bool) *modelNode {
 		Cell: cell, Interval: 50 * time.Millisecond, Memory: 512 << 20, Rand: m.dice, Logger: slog.New(slog.DiscardHandler),
 		Origin: fleet.Reading{Clock: 1},
 		Nodes:  func() int { return 1500 },
-		Leads:  func(table keyspace.TableID, _ keyspace.Position) bool { return !n.deposed && (leads || table != fleet.StreamTable) },
+		Leads: func(table keyspace.TableID, _ keyspace.Position) bool {
+			return !n.deposed && (leads || table != fleet.StreamTable)
+		},
 	})
 	n.methods = n.set.Methods()
 	return n

@@ -27,16 +27,8 @@ import (
 // back to pulling the span itself, just as its successor would. See journal/3452.
 
 const (
-	// A span has a partition for each defaultPartitionRanges of its home's ranges, or for each partitionRate bytes of
-	// entries a second if that makes more. Below divideFromRate it is divided only if one receiver cannot keep up.
-	defaultPartitionRanges = 512
-	partitionRate          = 8 << 20
-	divideFromRate         = 4 * partitionRate
-	maxPartitions          = 32
-
-	// A span is not divided again until divideAfter has passed, and keeps its partitions for idleAfter once it needs none.
-	divideAfter = 3 * time.Second
-	idleAfter   = time.Minute
+	// A link that carries wideWindow in one period is not narrow, however late some answers are.
+	wideWindow = 1 << 20
 
 	// stuckAfter is how long a partition's workers may keep failing.
 	stuckAfter = 2 * actor.Timeout
@@ -53,6 +45,7 @@ type partition struct {
 	ranges   int
 	buffered int
 	clock    clockLog
+	backlog  moment // Since when it has had more than a segment waiting.
 
 	failed bool
 	stuck  moment // When a worker was first to be replaced, since the partition last came further.
@@ -89,48 +82,43 @@ func (c *clockLog) translate(own moment) moment {
 // reviewPartitions runs between two segments.
 func (r *receiver) reviewPartitions(t *actor.Task) {
 	for _, m := range r.members {
+		m.notePeakRate(t.Now())
+	}
+	for _, m := range r.members {
 		wanted, present := r.partitionsFor(m, t.Now()), len(m.partitions)
 		if wanted > 0 {
 			m.busyAt = t.Now()
+		} else {
+			m.division = nil
 		}
-		mayDivide := t.Now()-m.dividedAt >= divideAfter && r.advancing(t)
 		switch {
 		case present > 0 && (r.mustUnite(m, t.Now()) || t.Now()-m.busyAt > idleAfter):
 			r.unite(t, m)
+		case m.division != nil:
+			r.divideMember(t, m)
 		case m.hasFailedWorker():
 			r.replaceWorkers(t, m)
-		case wanted > 0 && wanted >= 2*m.wantedPartitions && mayDivide:
-			r.divideMember(t, m, wanted)
+		case r.gainsBy(m, wanted, t.Now()) && t.Now()-m.dividedAt >= divideAfter && r.advancing(t):
+			r.planDivision(t, m)
 		}
 	}
 }
 
-func (r *receiver) partitionsFor(m *member, now time.Duration) int {
-	rate := m.writeRate(now)
-	if rate >= partitionRate && r.pace.burden.saturated { // It receives only what it can store, and the home may write far more.
-		rate = max(rate, divideFromRate)
-	}
-	if rate < divideFromRate && len(m.partitions) == 0 {
-		rate = 0
-	}
-	if r.mustUnite(m, now) || !m.Standby || !m.applied.ready(r.applied.Watermark) || !r.verified(m.applied) || r.linkIsSlow(now) {
-		return 0
-	}
-	return min(max(m.ranges()/r.receiverSet.config.PartitionRanges, rate/partitionRate), r.receiverSet.nodes(now), maxPartitions)
+// mustReviewPartitions reports whether that cannot wait for a segment.
+func (r *receiver) mustReviewPartitions(now time.Duration) bool {
+	return slices.ContainsFunc(r.members, func(m *member) bool {
+		return m.division != nil || m.hasFailedWorker() || len(m.partitions) > 0 && r.mustUnite(m, now)
+	})
 }
 
 // linkIsSlow reports whether the link is narrow or long. New workers would take long to open their windows there.
 func (r *receiver) linkIsSlow(now time.Duration) bool {
-	return r.pace.path.Estimate() != 0 || r.pace.latelySlow(now) && r.pace.window(now) < partitionRate/8
+	return r.pace.path.Estimate() != 0 || r.pace.latelySlow(now) && r.pace.window(now) < wideWindow
 }
 
 func (r *receiver) mustUnite(m *member, now time.Duration) bool {
 	stuck := slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.failed && p.stuck.known && now-p.stuck.at > stuckAfter })
 	return stuck || m.needsReceiver || r.broken || m.Lost || m.Frozen || now < m.unwatchedTo
-}
-
-func (r *receiver) mustUniteAny(now time.Duration) bool {
-	return slices.ContainsFunc(r.members, func(m *member) bool { return len(m.partitions) > 0 && r.mustUnite(m, now) })
 }
 
 // unite has the receiver pull a member's span itself again.
@@ -140,38 +128,12 @@ func (r *receiver) unite(t *actor.Task, m *member) {
 	r.startMember(t, m)
 }
 
-// divideMember starts workers for a member. If any does not start, the member goes on as it was.
-func (r *receiver) divideMember(t *actor.Task, m *member, wanted int) {
-	m.dividedAt = t.Now()
-	pieces := t.Pieces(r.receiverSet.config.Cell, m.Bounds)
-	count := min(wanted, len(pieces))
-	gainsNothing := count == 1 && m.ranges() < r.receiverSet.config.PartitionRanges
-	// Dividing again drops all that the workers have received, which a few more would not make up for.
-	if gainsNothing || count < max(1, 2*len(m.partitions)) || !r.hasOwnRanges(t, m) {
-		return
-	}
-	var partitions []*partition
-	for i, slot := range r.freeSlots(count) {
-		bounds := pieces[i*len(pieces)/count]
-		bounds.Last = pieces[(i+1)*len(pieces)/count-1].Last
-		partitions = append(partitions, r.newPartition(m, slot, bounds))
-	}
-	if len(partitions) < count || !r.startWorkers(t, m, partitions, count) {
-		return
-	}
-	r.log.Info("the receiver divides a span among workers", "span", m.Span, "workers", count)
-	r.stopMember(m)
-	m.partitions, m.wantedPartitions, m.admitted = partitions, wanted, t.Now()
-	m.task = t.Go(func(t *actor.Task) { t.Sleep(actor.Forever) })
-	r.startPolling(m, partitions)
-}
-
 // startWorkers starts all of some workers, or none. They are among so many that share the member.
 func (r *receiver) startWorkers(t *actor.Task, m *member, partitions []*partition, among int) bool {
 	err := tryEach(t, partitions, func(t *actor.Task, p *partition) error {
 		start := r.assignment(m, p)
-		start.Received = m.written.Within(t.Now(), flightTime) / among
-		_, err := r.call(t, p, workerRequest{Start: start}, time.Second)
+		start.Received = int(float64(m.peakRate)*flightTime.Seconds()) / among
+		_, err := r.call(t, p.storedPartition, workerRequest{Start: start}, time.Second)
 		return err
 	})
 	// The workers have claimed their rows. A receiver that has been replaced must not have them store anything there.
@@ -226,18 +188,6 @@ func (r *receiver) replaceWorkers(t *actor.Task, m *member) {
 	}
 }
 
-// hasOwnRanges reports whether no range of a member's copy reaches beyond it. One may for long after the span has split,
-// and it would refuse a worker's shipments.
-func (r *receiver) hasOwnRanges(t *actor.Task, m *member) bool {
-	for _, edge := range []keyspace.Position{m.Bounds.First, m.Bounds.Last} {
-		answer, ok := r.auditPiece(t, m.applied, at(m.Bounds.Table, edge))
-		if !ok || answer.Bounds.First < m.Bounds.First || answer.Bounds.Last > m.Bounds.Last {
-			return false
-		}
-	}
-	return true
-}
-
 // freeSlots returns up to count slots that no partition has, nor had in the last segment. The head must count a slot
 // first, or a crash could leave rows that nobody deletes.
 func (r *receiver) freeSlots(count int) (free []int) {
@@ -262,17 +212,21 @@ func (r *receiver) assignment(m *member, p *partition) *assignment {
 	}
 }
 
-func (r *receiver) call(t *actor.Task, p *partition, req workerRequest, timeout time.Duration) (workerNews, error) {
+func (r *receiver) call(t *actor.Task, p storedPartition, req workerRequest, timeout time.Duration) (workerNews, error) {
 	req.Worker, req.Now = p.Worker, t.Now()
 	at := actor.Address{Cell: r.receiverSet.config.Cell, Table: p.Bounds.Table, Position: p.Bounds.First}
 	return actor.Call[workerNews](t, at, methodWork, req, timeout)
 }
 
-// stopWorkers only saves the workers some time, since they stop when they are no longer polled.
+// stopWorkers does not wait, since workers also stop when they are no longer polled.
 func (r *receiver) stopWorkers(partitions []*partition) {
 	for _, p := range partitions {
-		r.receiverSet.task.Go(func(t *actor.Task) { r.call(t, p, workerRequest{Stop: true}, time.Second) })
+		r.stopWorker(p.storedPartition)
 	}
+}
+
+func (r *receiver) stopWorker(p storedPartition) {
+	r.receiverSet.task.Go(func(t *actor.Task) { r.call(t, p, workerRequest{Stop: true}, time.Second) })
 }
 
 // tryEach is actor.Each, and returns the first error.
@@ -288,7 +242,7 @@ func (r *receiver) keepPolling(t *actor.Task, m *member, p *partition) {
 	for !p.failed {
 		busy, fresh := r.busy(t.Now()), p.clock.translate(r.fresh)
 		terms := &workerTerms{Busy: busy, AtLeast: max(r.need, r.highest), Fresh: fresh.encode()}
-		news, err := r.call(t, p, workerRequest{Terms: terms}, actor.Timeout)
+		news, err := r.call(t, p.storedPartition, workerRequest{Terms: terms}, actor.Timeout)
 		if err != nil || p.failed {
 			r.failWorker(p, err)
 			return
@@ -314,6 +268,8 @@ func (r *receiver) hearWorker(t *actor.Task, m *member, p *partition, news *work
 		r.pace.inherit(news.Written, t.Now()) // It may have to take the span back at any moment.
 		r.rouse(t)
 	}
+	// A worker with few ranges cannot tell a narrow link from a slow node of the home. What they all receive tells.
+	m.needsReceiver = m.needsReceiver || news.Narrow && r.pace.window(t.Now()) < wideWindow
 	r.received, p.buffered = r.received+news.Received, news.Buffered
 	if !r.knows(news.EpochSum) {
 		return // Its entries may have come after some to a member that is not known here yet.

@@ -73,12 +73,18 @@ func (r *receiver) noteBoundaries(next *head, prepared []*preparedPartition) {
 }
 
 // commitAll returns once the partitions' entries have been applied. It applies those itself whose workers have failed.
-func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition) error {
+// Meanwhile they stage the next segment, if one is given.
+func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition, staged stagedSegment) error {
 	stored := r.record.Value
+	var stage *preparation
+	if staged.through != 0 {
+		stage = &preparation{Segment: stored.Segment + 1, Through: staged.through, Number: stored.Number}
+	}
 	var unapplied []storedPartition
 	actor.Each(t, prepared, func(t *actor.Task, p *preparedPartition) {
 		m := p.member
 		terms := &commitment{Segment: stored.Segment, Serial: stored.Serial, Watermark: stored.Watermark, Complete: stored.Complete, SealedIn: m.SealedIn}
+		terms.Stage = stage
 		news, err := r.askWorker(t, m, p.partition, workerRequest{Commit: terms})
 		if err == nil {
 			err = r.receipts.addEncoded(news.Receipts)
@@ -101,7 +107,7 @@ func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition) error
 // askWorker waits for an answer only as long as the worker answers its polls.
 func (r *receiver) askWorker(t *actor.Task, m *member, p *partition, req workerRequest) (news workerNews, err error) {
 	err = errNoWorker
-	call := t.Go(func(t *actor.Task) { news, err = r.call(t, p, req, workerTimeout) })
+	call := t.Go(func(t *actor.Task) { news, err = r.call(t, p.storedPartition, req, workerTimeout) })
 	t.Until(actor.Forever, func() bool { return call.Ended() || p.failed })
 	if call.Stop(); err == nil {
 		r.hearWorker(t, m, p, &news)

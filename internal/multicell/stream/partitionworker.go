@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -31,6 +32,7 @@ type worker struct {
 	skipped     bool // It has left out shipments, because its node's map no longer has the copy.
 
 	prepared        preparedSegment
+	staging         *stager // Nil unless the last commitment asked for that.
 	toldFirstWrites []byte
 	lastReceipts    []byte // Those that the last commitment changed.
 }
@@ -54,11 +56,12 @@ const (
 	workerTimeout = 4 * actor.Timeout
 )
 
-// A workerRequest has one of its last five fields.
+// A workerRequest has one of its last six fields.
 type workerRequest struct {
 	Worker uint64        `json:"worker"` // Random.
 	Now    time.Duration `json:"now_ns"`
 
+	Connect *connection  `json:"connect,omitempty"` // It needs no worker.
 	Start   *assignment  `json:"start,omitempty"`
 	Terms   *workerTerms `json:"terms,omitempty"`
 	Prepare *preparation `json:"prepare,omitempty"`
@@ -101,6 +104,8 @@ type commitment struct {
 	Watermark kv.Timestamp   `json:"watermark"`
 	Complete  kv.Timestamp   `json:"complete"`
 	SealedIn  fleet.Revision `json:"sealed_in,omitempty"` // The member's.
+
+	Stage *preparation `json:"stage,omitempty"` // What will probably be asked next; see staging.go.
 }
 
 // workerNews answer every workerRequest.
@@ -121,7 +126,8 @@ type workerNews struct {
 
 	Losses []loss `json:"losses,omitempty"`
 	Broken bool   `json:"broken,omitempty"`
-	Unfit  bool   `json:"unfit,omitempty"` // The partition needs what only a receiver does.
+	Unfit  bool   `json:"unfit,omitempty"`  // The partition needs what only a receiver does.
+	Narrow bool   `json:"narrow,omitempty"` // Its answers are few and late.
 
 	// These answer a preparation.
 	Number          uint64                `json:"number,omitempty"`
@@ -130,6 +136,10 @@ type workerNews struct {
 	Landmarks       []byte                `json:"landmarks,omitempty"` // Those that have changed.
 	FirstWrites     []byte                `json:"first_writes,omitempty"`
 	ForgottenWrite  kv.Version            `json:"forgotten_write,omitempty"`
+
+	// So do these. Next is what Closed will be once the segment is committed, and Backlog says that it is worth staging.
+	Next    kv.Timestamp `json:"next,omitempty"`
+	Backlog bool         `json:"backlog,omitempty"`
 
 	Receipts []byte `json:"receipts,omitempty"` // Those that a commitment has changed.
 }
@@ -144,6 +154,10 @@ func (m moment) encode() *time.Duration {
 var errNoWorker = adminapi.Errorf(adminapi.Refused, "no_worker", "this node does not have that partition's worker")
 
 func (d *ReceiverSet) serveWorker(t *actor.Task, req workerRequest) (news workerNews, err error) {
+	if req.Connect != nil {
+		req.Connect.open(t)
+		return news, nil
+	}
 	if req.Start != nil {
 		return news, d.startWorker(t, req.Worker, req.Start)
 	}
@@ -188,23 +202,13 @@ func (d *ReceiverSet) startWorker(t *actor.Task, id uint64, a *assignment) error
 	r.rouse(t)
 	w.task.Go(func(t *actor.Task) {
 		if a.Received > baseWindow {
-			w.connect(t)
+			// If the window had to outlast that, it would close, and the link would seem narrow. See journal/6760.
+			(&connection{Home: a.Home, Bounds: a.Member.homeBounds()}).open(t)
 		}
 		r.pace.inherit(a.Received, t.Now())
 		r.keepPulling(t)
 	})
 	return nil
-}
-
-// connect sends each of the home's ranges a pull that fetches nothing. A node's first one takes about eight round trips. If the
-// window had to outlast those, it would close, and the link would seem so narrow that the span was given back. See journal/6760.
-func (w *worker) connect(t *actor.Task) {
-	asking := t.Go(func(t *actor.Task) {
-		t.Until(actor.Forever, func() bool { return len(w.member.feeds) > 0 })
-		actor.Each(t, w.member.feeds, func(t *actor.Task, f *feed) { w.homeHasLost(t, w.member, *f) })
-	})
-	defer asking.Stop()
-	t.Until(maxStrideTrip, asking.Ended)
 }
 
 func (w *worker) serve(t *actor.Task, req *workerRequest, news *workerNews) error {
@@ -236,7 +240,9 @@ func (w *worker) describe(t *actor.Task, news *workerNews) {
 	if closed, ok := w.closed(); ok {
 		news.Closed = fit(w.members, closed, w.segmentLimit())
 	}
-	w.unfit = w.unfit || w.homeWaits || w.mustSpill() || w.linkIsNarrow(t.Now())
+	narrow := w.linkIsNarrow(t.Now())
+	news.Narrow = narrow && release.IsActive(release.Protocol15)
+	w.unfit = w.unfit || w.homeWaits || w.mustSpill() || narrow && !news.Narrow
 	news.Buffered = w.receiverSet.buffered(w.receiver.id)
 	news.Losses, news.Broken, news.Unfit = w.losses, w.broken, w.unfit
 }
@@ -250,12 +256,18 @@ func (w *worker) linkIsNarrow(now time.Duration) bool {
 	return w.linkIsSlow(now) && slices.ContainsFunc(w.member.feeds, held)
 }
 
-func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error {
-	m := w.member
+func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) (err error) {
+	m, began := w.member, t.Now()
+	var staged stagedSegment
+	if staging := w.staging; staging != nil {
+		w.staging = nil
+		if staged, err = staging.finish(t); err != nil {
+			return err
+		}
+	}
 	shipments, rest := m.preview(p.Through)
 	rest.noteBoundaryEntries()
 	w.prepared = preparedSegment{number: p.Segment, shipments: shipments, progress: rest.progress}
-	defer func(began time.Duration) { w.prepared.took = t.Now() - began }(t.Now())
 	m.Through = max(m.Through, p.Through)
 	news.Number, news.Complete = number(shipments, p.Number), complete([]*member{rest}, p.Through)
 	news.BoundaryEntries = rest.BoundaryEntries
@@ -266,11 +278,14 @@ func (w *worker) prepare(t *actor.Task, p *preparation, news *workerNews) error 
 	} else {
 		w.toldFirstWrites = news.FirstWrites
 	}
-	if len(shipments) == 0 {
-		return nil
+	if len(shipments) > 0 {
+		err = w.storeRows(t, &head{Worker: w.id, Segment: p.Segment, Number: news.Number, Receipts: w.lastReceipts}, shipments, staged)
 	}
-	next := &head{Worker: w.id, Segment: p.Segment, Number: news.Number, Receipts: w.lastReceipts}
-	return w.storeRows(t, next, shipments, stagedSegment{})
+	w.prepared.took = t.Now() - began
+	if release.IsActive(release.Protocol15) {
+		news.Next, news.Backlog = w.expectAfter(p.Through)
+	}
+	return err
 }
 
 func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
@@ -281,6 +296,9 @@ func (w *worker) commit(t *actor.Task, c *commitment, news *workerNews) error {
 	w.prepared = preparedSegment{}
 	w.member.take(done.progress.Through)
 	w.record.Value.Serial, w.record.Value.Complete = c.Serial, c.Complete
+	if c.Stage != nil {
+		w.startStaging(c.Stage)
+	}
 	if w.apply(t, done.shipments); w.skipped {
 		// The coordinator's map may be older, and it would then state a lag for the copy as if it had the segment.
 		return adminapi.Errorf(adminapi.Refused, "copy_given_up", "the fleet's map no longer has the partition's copy")

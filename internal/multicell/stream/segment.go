@@ -75,7 +75,7 @@ func (r *receiver) planCut(staged stagedSegment) cut {
 	c := cut{members: slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return !m.active() })}
 	c.through = fit(c.members, received, max(r.segmentLimit(), staged.limit))
 	c.full = c.through < received
-	if staged.parts > 0 {
+	if staged.through != 0 {
 		c.through = min(c.through, staged.through)
 	}
 	return c
@@ -221,7 +221,7 @@ func (r *receiver) storeSegment(t *actor.Task, next *head, shipments []shipment,
 
 // storeRows stores a small segment together with its head, and a large one before it.
 func (r *receiver) storeRows(t *actor.Task, next *head, shipments []shipment, staged stagedSegment) (err error) {
-	if !staged.is(shipments) {
+	if staged.segment != next.Segment || !staged.is(shipments) {
 		segment := encodeSegment(shipments)
 		if len(segment) <= partSize {
 			return r.rows.replace(t, next, segment)

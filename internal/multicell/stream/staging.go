@@ -12,9 +12,12 @@ import (
 // While one segment is applied, a receiver with a backlog stages the next: it stores the entries that it expects to cut, in the
 // rows that its head does not name. That decides nothing, and the entries stay in their feeds. If the next cut takes the same
 // ones, only the head is left to store. If not, they are stored again. See journal/6520.
+//
+// Workers with a backlog do the same. Each says how far it could go next, and the receiver names the least with its commitment.
 
 // A stagedSegment is in the spare rows. The zero value is none.
 type stagedSegment struct {
+	segment   uint64 // Its rows begin with this number.
 	shipments []shipment
 	through   kv.Timestamp
 	limit     int // The segmentLimit that it was cut to.
@@ -35,14 +38,27 @@ func (r *receiver) startStaging(t *actor.Task) *stager {
 	s := new(stager)
 	s.task = t.Go(func(t *actor.Task) {
 		for !s.tooLate {
-			if s.staged = r.expectSegment(); len(s.staged.shipments) > 0 {
-				s.staged.parts, s.err = r.rows.stage(t, r.record.Value.Segment+1, encodeSegment(s.staged.shipments), r.pace.burden.partsAtOnce())
+			if expected := r.expectSegment(); len(expected.shipments) > 0 {
+				s.staged, s.err = r.stage(t, expected)
 				return
 			}
 			t.Until(r.receiverSet.config.Interval/2, func() bool { return s.tooLate })
 		}
 	})
 	return s
+}
+
+func (w *worker) startStaging(p *preparation) {
+	s, expected := new(stager), stagedSegment{segment: p.Segment}
+	expected.shipments, _ = w.member.preview(p.Through)
+	number(expected.shipments, p.Number)
+	s.task = w.task.Go(func(t *actor.Task) { s.staged, s.err = w.stage(t, expected) })
+	w.staging = s
+}
+
+func (r *receiver) stage(t *actor.Task, s stagedSegment) (_ stagedSegment, err error) {
+	s.parts, err = r.rows.stage(t, s.segment, encodeSegment(s.shipments), r.pace.burden.partsAtOnce())
+	return s, err
 }
 
 func (s *stager) finish(t *actor.Task) (stagedSegment, error) {
@@ -53,15 +69,15 @@ func (s *stager) finish(t *actor.Task) (stagedSegment, error) {
 	return s.staged, s.err
 }
 
-// expectSegment returns what a cut would take now, unless that is so little that it could go with its head. Workers store
-// their entries side by side already, and a stream that has any would only be held to an older watermark.
+// expectSegment returns what a cut would take now, unless that is so little that it could go with its head. A receiver with
+// workers cannot number its own entries before they have prepared theirs.
 func (r *receiver) expectSegment() stagedSegment {
 	least := r.receiverSet.config.StageFrom
 	if r.buffered() <= least || slices.ContainsFunc(r.members, func(m *member) bool { return len(m.partitions) > 0 }) {
 		return stagedSegment{}
 	}
 	c := r.planCut(stagedSegment{})
-	s := stagedSegment{through: c.through, limit: r.segmentLimit()}
+	s := stagedSegment{segment: r.record.Value.Segment + 1, through: c.through, limit: r.segmentLimit()}
 	for _, m := range c.members {
 		taken, _ := m.preview(c.through)
 		s.shipments = append(s.shipments, taken...)
@@ -70,6 +86,37 @@ func (r *receiver) expectSegment() stagedSegment {
 		return stagedSegment{}
 	}
 	number(s.shipments, r.record.Value.Number)
+	return s
+}
+
+// expectAfter returns how far the segment after a prepared one could go, and whether it has so much that it should be staged.
+// A small one would only hold the stream to an older watermark.
+func (w *worker) expectAfter(through kv.Timestamp) (next kv.Timestamp, backlog bool) {
+	closed, ok := w.closed()
+	if !ok {
+		return 0, false
+	}
+	_, rest := w.member.preview(through)
+	next = fit([]*member{rest}, closed, w.segmentLimit())
+	shipments, _ := rest.preview(next)
+	return next, entryBytes(shipments) > 3*w.receiverSet.config.StageFrom
+}
+
+// expectOfWorkers returns what the workers should stage, once the head that names them has been stored.
+func (r *receiver) expectOfWorkers(prepared []*preparedPartition, now time.Duration) (s stagedSegment) {
+	backlog := false
+	for _, p := range prepared {
+		if r.knows(p.news.EpochSum) {
+			p.all.closed = max(p.all.closed, p.news.Next)
+		}
+		if !p.news.Backlog || !p.backlog.known {
+			p.backlog = moment{at: now, known: p.news.Backlog}
+		}
+		backlog = backlog || p.news.Backlog
+	}
+	if c := r.planCut(s); backlog && c.through > r.record.Value.Watermark {
+		s.through, s.limit = c.through, r.segmentLimit()
+	}
 	return s
 }
 
