@@ -165,16 +165,7 @@ func (r *receiver) deliver(t *actor.Task, d *delivery) {
 	first := slices.MinFunc(d.shipments, func(a, b *parsed) int { return cmp.Compare(a.bounds.First, b.bounds.First) })
 	target, covered := d.bounds, d.bounds
 	target.First = max(target.First, first.bounds.First)
-	for rest := d.shipments; len(rest) > 0; {
-		var parts []part
-		for len(rest) > 0 && len(parts) < r.pace.burden.partsAtOnce() {
-			var next part
-			if next, rest = encodePart(rest, d.bounds); len(next.shipments) > 0 {
-				parts = append(parts, next)
-			}
-		}
-		covered.Last = min(covered.Last, r.sendAll(t, d, target, parts))
-	}
+	covered.Last = r.sendAll(t, d, target)
 	if covered.Last < d.bounds.Last {
 		r.layout.add(d.bounds.Table, covered.Last+1)
 		var beyond []*parsed
@@ -194,26 +185,43 @@ type part struct {
 	last      uint64 // The number of the last.
 }
 
-// sendAll is send for several parts, which go together at first. Each names the one before, so a range takes none too soon.
-func (r *receiver) sendAll(t *actor.Task, d *delivery, target keyspace.Bounds, parts []part) keyspace.Position {
-	covered, done := d.bounds.Last, 0
-	if len(parts) > 1 {
-		after, left := r.lastApplied(d, target), len(parts)
-		for i, p := range parts {
-			before := after
-			t.Go(func(t *actor.Task) {
-				if answer, err := r.sendOnce(t, d, target, p.shipments, before); err == nil && answer.Done && i >= done {
-					r.receipts.add(receipt{bounds: answer.Bounds, epoch: d.epoch, number: answer.Number, newest: d.newest()})
-					covered, done = min(covered, answer.Bounds.Last), i+1
-				}
-				left--
-			})
-			after = max(after, p.last)
+// An attempt is a part that has been sent once.
+type attempt struct {
+	part
+	sentAt time.Duration
+	ended  bool
+	answer eval.Applied
+	err    error
+}
+
+func (a *attempt) hasEnded() bool { return a.ended }
+
+// sendAll is send for a whole delivery, with several parts on their way. Each names the one before, so a range takes none too soon.
+func (r *receiver) sendAll(t *actor.Task, d *delivery, target keyspace.Bounds) keyspace.Position {
+	covered := d.bounds.Last
+	var sent []*attempt
+	for rest := d.shipments; len(rest) > 0 || len(sent) > 0; {
+		if len(rest) > 0 && len(sent) < r.pace.burden.partsAtOnce() {
+			after := r.lastApplied(d, target)
+			if len(sent) > 0 {
+				after = max(after, sent[len(sent)-1].last)
+			}
+			var next part
+			if next, rest = encodePart(rest, d.bounds); len(next.shipments) > 0 {
+				sent = append(sent, r.attempt(t, d, target, next, after))
+			}
+			continue
 		}
-		t.Until(actor.Forever, func() bool { return left == 0 })
-	}
-	for _, p := range parts[done:] {
-		covered = min(covered, r.send(t, d, target, p.shipments))
+		if t.Until(actor.Forever, sent[0].hasEnded); r.takeReceipt(d, sent[0], t.Now()) {
+			covered, sent = min(covered, sent[0].answer.Bounds.Last), sent[1:]
+			continue
+		}
+		for _, a := range sent {
+			t.Until(actor.Forever, a.hasEnded)
+		}
+		for ; len(sent) > 0; sent = sent[1:] {
+			covered = min(covered, r.send(t, d, target, sent[0].part))
+		}
 	}
 	return covered
 }
@@ -223,25 +231,39 @@ func (r *receiver) lastApplied(d *delivery, target keyspace.Bounds) uint64 {
 	return max(eval.Joined, r.receipts.highest(d.epoch, at(target.Table, target.First)).number)
 }
 
-func (r *receiver) sendOnce(t *actor.Task, d *delivery, target keyspace.Bounds, part []byte, after uint64) (answer eval.Applied, err error) {
+// attempt sends a part at once, so that it does not wait for the others to be encoded.
+func (r *receiver) attempt(t *actor.Task, d *delivery, target keyspace.Bounds, p part, after uint64) *attempt {
 	apply := eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id, After: after, Needed: r.mustFinishSegment()}
 	apply.Seals = slices.ContainsFunc(d.shipments, func(s *parsed) bool { return s.seals && s.bounds.Contains(target.Table, target.First) })
-	_, err = eval.ParseAnswer(t.Exec(r.receiverSet.config.Cell, eval.Control{Apply: &apply}.Command(target, part), actor.Timeout), &answer)
-	r.pace.burden.crowded = r.pace.burden.crowded || answer.Crowded
-	return answer, err
+	a := &attempt{part: p, sentAt: t.Now()}
+	t.World().Exec(r.receiverSet.config.Cell, eval.Control{Apply: &apply}.Command(target, p.shipments), actor.Timeout, func(result kv.Result) {
+		_, a.err = eval.ParseAnswer(result, &a.answer)
+		a.ended = true
+	})
+	return a
+}
+
+// takeReceipt reports whether an attempt that has ended was applied.
+func (r *receiver) takeReceipt(d *delivery, a *attempt, now time.Duration) bool {
+	r.pace.burden.crowded = r.pace.burden.crowded || a.answer.Crowded
+	if a.err != nil || !a.answer.Done {
+		return false
+	}
+	r.pace.burden.notePart(len(a.shipments), now-a.sentAt, now)
+	r.receipts.add(receipt{bounds: a.answer.Bounds, epoch: d.epoch, number: a.answer.Number, newest: d.newest()})
+	return true
 }
 
 // send tries until a part is applied or its copy has been given up. It returns
 // the last position that this has dealt with.
-func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part []byte) keyspace.Position {
+func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, p part) keyspace.Position {
 	after := r.lastApplied(d, target)
 	warnAt := t.Now() + fleet.StallAfter
 	for ; ; t.Sleep(retryAfter) {
-		answer, err := r.sendOnce(t, d, target, part, after)
-		if err == nil && answer.Done {
-			r.receipts.add(receipt{bounds: answer.Bounds, epoch: d.epoch, number: answer.Number, newest: d.newest()})
-		}
-		if err == nil && (answer.Done || answer.Role.Epoch > d.epoch) {
+		a := r.attempt(t, d, target, p, after)
+		t.Until(actor.Forever, a.hasEnded)
+		answer, err := a.answer, a.err
+		if r.takeReceipt(d, a, t.Now()) || err == nil && answer.Role.Epoch > d.epoch {
 			return answer.Bounds.Last
 		}
 		if gone, ok := r.receiverSet.abandoned(target, r.record.Value.Serial); ok {
@@ -265,7 +287,7 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 		}
 		if t.Now() >= warnAt {
 			r.log.Warn("the stream is stalled, because a range of the standby does not take its writes",
-				"table", target.Table, "position", target.First, "bytes", len(part), "error", err)
+				"table", target.Table, "position", target.First, "bytes", len(p.shipments), "error", err)
 			warnAt = t.Now() + time.Minute
 		}
 	}

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -24,11 +25,14 @@ const (
 type burden struct {
 	crowded bool   // A range of the standby has said so, since the last segment.
 	began   moment // Of the segment that is being stored and applied, if there is one.
-
-	rate       int // The bytes of entries a second at which a recent segment was; see note.
-	measuredAt time.Duration
+	rate    int    // The bytes of entries a second at which the last segment was; see note.
 
 	round time.Duration // What that segment's head took, if it was stored by itself, or zero.
+
+	// See notePart.
+	headTook time.Duration // A moving average, which follows a quicker head at once.
+	parts    int
+	partAt   time.Duration
 
 	// saturated says that every segment for divideAfter has left entries behind for want of room, and has not gained on the home.
 	saturated bool
@@ -44,26 +48,13 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	b.crowded, b.began = false, moment{}
 	// A segment of any size waits for three rounds: its parts, its head and its shipments. If those counted, slow rounds
 	// would keep the segments small, and small segments would keep the rate low.
-	fixed, size := min(3*b.round, took/2), entryBytes(shipments)
-	rate := int(float64(size) / max(took-fixed, time.Millisecond).Seconds())
-	// A segment of one part takes only those rounds, and does not show that a larger one would be slow. One comes after any
-	// hitch, just when there is a backlog to carry.
-	if size > maxApply || rate > b.rate || now-b.measuredAt > fleet.StallAfter {
-		b.rate, b.measuredAt = rate, now
-	}
-	b.round = 0
+	fixed := min(3*b.round, took/2)
+	b.rate, b.round = int(float64(entryBytes(shipments))/max(took-fixed, time.Millisecond).Seconds()), 0
 	if crowded && (slow || b.careful(now)) { // Segments that are quick only because it is careful are no reason to stop.
 		b.carefulUntil = now + carefulFor
 	}
 	if crowded && slow && entryBytes(shipments) >= heavyEntries {
 		b.yieldUntil = now + 2*took // The next segment may be larger.
-	}
-}
-
-// inherit raises the rate to one that another has reached.
-func (b *burden) inherit(rate int, now time.Duration) {
-	if rate > b.rate {
-		b.rate, b.measuredAt = rate, now
 	}
 }
 
@@ -83,10 +74,31 @@ func (b *burden) careful(now time.Duration) bool {
 	return now < b.carefulUntil || b.began.known && now-b.began.at > slowSegment
 }
 
+// mostParts fill the batches that a range may have undecided.
+const mostParts = 8
+
 // partsAtOnce returns how many parts of a segment may be on their way to one range. A client's write can wait behind them all.
 func (b *burden) partsAtOnce() int {
-	const most, ratePerPart = 8, 2 << 20
-	return min(most, 1+b.rate/ratePerPart)
+	const ratePerPart = 2 << 20
+	return min(mostParts, max(b.parts, 1+b.rate/ratePerPart))
+}
+
+func (b *burden) noteHead(took, now time.Duration) {
+	if b.headTook = min(took, (3*cmp.Or(b.headTook, took)+took)/4); now-b.partAt > fleet.StallAfter {
+		b.parts = 0
+	}
+}
+
+// notePart lets more parts go together while they take little longer than a head does. They then wait for rounds, and not
+// for a disk or a processor, and a low rate shows only that too few were on their way.
+func (b *burden) notePart(size int, took, now time.Duration) {
+	switch {
+	case size < maxApply/2:
+	case took <= 2*b.headTook+slowSegment:
+		b.parts, b.partAt = min(mostParts, max(1, b.parts)+1), now
+	default:
+		b.parts = max(0, b.parts-1)
+	}
 }
 
 // yield returns how much longer the home should hold back its adopted traffic.

@@ -72,20 +72,6 @@ func (r *receiver) gainsBy(m *member, count int, now time.Duration) bool {
 	return count >= 2*present || count > present && behind
 }
 
-// resumeDivision has a member divided again at once if this receiver's predecessor had it so. The same nodes are still connected.
-func (r *receiver) resumeDivision(t *actor.Task, m *member) {
-	former := 0
-	for _, p := range r.applied.Partitions {
-		if p.Epoch == m.Epoch && p.Bounds.Overlaps(m.Bounds) {
-			former++
-		}
-	}
-	if former > 0 && r.wasFlowing(t) {
-		m.peakRate, m.peakAt = int(float64(r.applied.Received*former/len(r.applied.Partitions))/flightTime.Seconds()), t.Now()
-		r.planDivision(t, m)
-	}
-}
-
 // planDivision sets a member's division, if it finds one. It does not hold up the segments.
 func (r *receiver) planDivision(t *actor.Task, m *member) {
 	m.dividedAt = t.Now()
@@ -104,12 +90,7 @@ func (r *receiver) planDivision(t *actor.Task, m *member) {
 			bounds.Last = pieces[(i+1)*len(pieces)/count-1].Last
 			division = append(division, bounds)
 		}
-		if release.IsActive(release.Protocol15) && m.peakRate >= partitionRate {
-			actor.Each(t, division, func(t *actor.Task, bounds keyspace.Bounds) {
-				to := &connection{Home: r.home, Bounds: keyspace.Bounds{Table: m.Home, First: bounds.First, Last: bounds.Last}}
-				r.call(t, storedPartition{Bounds: bounds}, workerRequest{Connect: to}, maxStrideTrip)
-			})
-		}
+		actor.Each(t, division, func(t *actor.Task, bounds keyspace.Bounds) { r.connect(t, m, bounds) })
 		if slots := r.applied.PartitionSlots; len(r.freeSlots(count)) < count { // The next head counts more.
 			t.Until(time.Second, func() bool { return r.applied.PartitionSlots > slots })
 		}
@@ -127,6 +108,14 @@ func (r *receiver) hasOwnRanges(t *actor.Task, m *member) bool {
 		}
 	}
 	return true
+}
+
+// connect has the node that would run a partition's worker connect to the home. That is worth it only for a busy span.
+func (r *receiver) connect(t *actor.Task, m *member, bounds keyspace.Bounds) {
+	if release.IsActive(release.Protocol15) && m.peakRate >= partitionRate {
+		to := &connection{Home: r.home, Bounds: keyspace.Bounds{Table: m.Home, First: bounds.First, Last: bounds.Last}}
+		r.call(t, storedPartition{Bounds: bounds}, workerRequest{Connect: to}, maxStrideTrip)
+	}
 }
 
 // A connection names the ranges of a home that a node will soon pull from.
@@ -158,8 +147,13 @@ func (r *receiver) divideMember(t *actor.Task, m *member) {
 		return
 	}
 	r.log.Info("the receiver divides a span among workers", "span", m.Span, "workers", len(division))
+	r.delegate(t, m, partitions)
+}
+
+// delegate leaves a member to workers that have been started.
+func (r *receiver) delegate(t *actor.Task, m *member, partitions []*partition) {
 	r.stopMember(m)
-	m.partitions, m.admitted = partitions, t.Now()
+	m.partitions, m.admitted, m.busyAt = partitions, t.Now(), t.Now()
 	m.task = t.Go(func(t *actor.Task) { t.Sleep(actor.Forever) })
 	r.startPolling(m, partitions)
 }

@@ -53,7 +53,11 @@ type partition struct {
 
 func (r *receiver) newPartition(m *member, slot int, bounds keyspace.Bounds) *partition {
 	stored := storedPartition{Slot: slot, Worker: r.receiverSet.config.Rand.Uint64(), Bounds: bounds, Epoch: m.Epoch}
-	return &partition{storedPartition: stored, ranges: 1, all: feed{closed: m.Through}}
+	return stored.begin(m.progress)
+}
+
+func (p storedPartition) begin(member progress) *partition {
+	return &partition{storedPartition: p, ranges: 1, all: feed{closed: member.Through}}
 }
 
 // A storedPartition is what a head says of a partition that holds some of its segment.
@@ -150,13 +154,14 @@ func (r *receiver) startPolling(m *member, partitions []*partition) {
 	}
 }
 
-func (r *receiver) failWorker(p *partition, cause error) {
+func (r *receiver) failWorker(m *member, p *partition, cause error) {
 	if p.failed {
 		return
 	}
 	r.log.Info("a worker of the stream has failed", "bounds", p.Bounds, "error", cause)
 	p.failed = true
-	r.stopWorkers([]*partition{p})
+	r.stopWorker(p.storedPartition)
+	m.task.Go(func(t *actor.Task) { r.connect(t, m, p.Bounds) }) // Its rows may first have to be applied.
 }
 
 func (m *member) hasFailedWorker() bool {
@@ -213,7 +218,7 @@ func (r *receiver) assignment(m *member, p *partition) *assignment {
 }
 
 func (r *receiver) call(t *actor.Task, p storedPartition, req workerRequest, timeout time.Duration) (workerNews, error) {
-	req.Worker, req.Now = p.Worker, t.Now()
+	req.Worker, req.Owner, req.Now = p.Worker, r.owner, t.Now()
 	at := actor.Address{Cell: r.receiverSet.config.Cell, Table: p.Bounds.Table, Position: p.Bounds.First}
 	return actor.Call[workerNews](t, at, methodWork, req, timeout)
 }
@@ -244,7 +249,7 @@ func (r *receiver) keepPolling(t *actor.Task, m *member, p *partition) {
 		terms := &workerTerms{Busy: busy, AtLeast: max(r.need, r.highest), Fresh: fresh.encode()}
 		news, err := r.call(t, p.storedPartition, workerRequest{Terms: terms}, actor.Timeout)
 		if err != nil || p.failed {
-			r.failWorker(p, err)
+			r.failWorker(m, p, err)
 			return
 		}
 		r.hearWorker(t, m, p, &news)

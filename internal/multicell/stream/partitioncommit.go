@@ -34,7 +34,7 @@ func (r *receiver) prepareAll(t *actor.Task, next *head, c cut) (all []*prepared
 			err = cmp.Or(r.landmarks.byRange.addEncoded(news.Landmarks), r.firstWrites.addEncoded(news.FirstWrites, news.ForgottenWrite))
 		}
 		if p.news = news; err != nil {
-			r.failWorker(p.partition, err)
+			r.failWorker(p.member, p.partition, err)
 			ok = false
 		}
 	})
@@ -83,14 +83,14 @@ func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition, stage
 	var unapplied []storedPartition
 	actor.Each(t, prepared, func(t *actor.Task, p *preparedPartition) {
 		m := p.member
-		terms := &commitment{Segment: stored.Segment, Serial: stored.Serial, Watermark: stored.Watermark, Complete: stored.Complete, SealedIn: m.SealedIn}
+		terms := stored.commitment(m.progress)
 		terms.Stage = stage
 		news, err := r.askWorker(t, m, p.partition, workerRequest{Commit: terms})
 		if err == nil {
 			err = r.receipts.addEncoded(news.Receipts)
 		}
 		if err != nil {
-			if r.failWorker(p.partition, err); slices.Contains(stored.Partitions, p.storedPartition) {
+			if r.failWorker(m, p.partition, err); slices.Contains(stored.Partitions, p.storedPartition) {
 				unapplied = append(unapplied, p.storedPartition)
 			}
 		}
@@ -99,9 +99,13 @@ func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition, stage
 		}
 	})
 	if len(unapplied) > 0 { // Its own segments may all be empty, and it would then send one part at a time.
-		r.pace.burden.inherit(stored.Received, t.Now())
+		r.pace.burden.rate = max(r.pace.burden.rate, stored.Received)
 	}
 	return r.recoverPartitions(t, unapplied)
+}
+
+func (h *head) commitment(member progress) *commitment {
+	return &commitment{Segment: h.Segment, Serial: h.Serial, Watermark: h.Watermark, Complete: h.Complete, SealedIn: member.SealedIn}
 }
 
 // askWorker waits for an answer only as long as the worker answers its polls.

@@ -31,6 +31,7 @@ type worker struct {
 	unfit       bool
 	skipped     bool // It has left out shipments, because its node's map no longer has the copy.
 
+	turns           actor.Turnstile // For the requests that store or apply.
 	prepared        preparedSegment
 	staging         *stager // Nil unless the last commitment asked for that.
 	toldFirstWrites []byte
@@ -56,13 +57,15 @@ const (
 	workerTimeout = 4 * actor.Timeout
 )
 
-// A workerRequest has one of its last six fields.
+// A workerRequest has one of its last seven fields.
 type workerRequest struct {
-	Worker uint64        `json:"worker"` // Random.
+	Worker uint64        `json:"worker"`          // Random.
+	Owner  uint64        `json:"owner,omitempty"` // See adoption.go.
 	Now    time.Duration `json:"now_ns"`
 
 	Connect *connection  `json:"connect,omitempty"` // It needs no worker.
 	Start   *assignment  `json:"start,omitempty"`
+	Adopt   *adoption    `json:"adopt,omitempty"`
 	Terms   *workerTerms `json:"terms,omitempty"`
 	Prepare *preparation `json:"prepare,omitempty"`
 	Commit  *commitment  `json:"commit,omitempty"`
@@ -159,28 +162,34 @@ func (d *ReceiverSet) serveWorker(t *actor.Task, req workerRequest) (news worker
 		return news, nil
 	}
 	if req.Start != nil {
-		return news, d.startWorker(t, req.Worker, req.Start)
+		return news, d.startWorker(t, req.Worker, req.Owner, req.Start)
 	}
 	w := d.workers[req.Worker]
-	if w == nil {
+	if w != nil && req.Adopt != nil {
+		w.owner, w.clock, w.servedClock = req.Owner, clockLog{}, clockLog{}
+	}
+	if w == nil || w.owner != req.Owner {
 		return news, errNoWorker
 	}
 	w.clock.hear(req.Now, t.Now())
 	w.servedClock.hear(req.Now, t.Now())
 	err = errNoWorker
 	t.Until(actor.Forever, w.task.Go(func(t *actor.Task) { err = w.serve(t, &req, &news) }).Ended)
+	if w.owner != req.Owner {
+		return workerNews{}, errNoWorker // Its times would be on another's clock.
+	}
 	w.describe(t, &news)
 	return news, err
 }
 
-func (d *ReceiverSet) startWorker(t *actor.Task, id uint64, a *assignment) error {
+func (d *ReceiverSet) startWorker(t *actor.Task, id, owner uint64, a *assignment) error {
 	rows, err := d.claim(t, partitionTag(a.Stream, a.Slot))
 	if err != nil {
 		return err
 	}
 	r := d.newReceiver(a.Stream, rows)
 	r.record.Value.Serial, r.record.Value.Number = a.Serial, a.Number
-	r.home, r.opened, r.applied.Watermark = a.Home, true, a.Watermark
+	r.home, r.opened, r.owner, r.applied.Watermark = a.Home, true, owner, a.Watermark
 	r.pace.limit = maxLimit
 	if err := cmp.Or(r.landmarks.byRange.load(a.Landmarks, nil), r.receipts.load(a.Receipts, nil), r.firstWrites.addEncoded(a.FirstWrites, a.ForgottenWrite)); err != nil {
 		return err
@@ -212,9 +221,16 @@ func (d *ReceiverSet) startWorker(t *actor.Task, id uint64, a *assignment) error
 }
 
 func (w *worker) serve(t *actor.Task, req *workerRequest, news *workerNews) error {
+	if req.Adopt != nil || req.Prepare != nil || req.Commit != nil {
+		defer w.turns.Enter(t)()
+	}
 	switch {
+	case w.owner != req.Owner:
+		return errNoWorker
 	case req.Stop:
 		w.task.Stop()
+	case req.Adopt != nil:
+		return w.adopt(t, req.Adopt, news)
 	case req.Prepare != nil:
 		return w.prepare(t, req.Prepare, news)
 	case req.Commit != nil:

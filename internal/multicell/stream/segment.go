@@ -221,18 +221,24 @@ func (r *receiver) storeSegment(t *actor.Task, next *head, shipments []shipment,
 
 // storeRows stores a small segment together with its head, and a large one before it.
 func (r *receiver) storeRows(t *actor.Task, next *head, shipments []shipment, staged stagedSegment) (err error) {
+	began := t.Now()
 	if staged.segment != next.Segment || !staged.is(shipments) {
 		segment := encodeSegment(shipments)
 		if len(segment) <= partSize {
-			return r.rows.replace(t, next, segment)
+			err = r.rows.replace(t, next, segment)
+			if len(segment) < heavyEntries {
+				r.pace.burden.noteHead(t.Now()-began, t.Now())
+			}
+			return err
 		}
 		if staged.parts, err = r.rows.stage(t, next.Segment, segment, r.pace.burden.partsAtOnce()); err != nil {
 			return err
 		}
+		began = t.Now()
 	}
-	began := t.Now()
 	err = r.rows.commit(t, next, staged.parts)
 	r.pace.burden.round = t.Now() - began
+	r.pace.burden.noteHead(t.Now()-began, t.Now())
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
@@ -39,6 +40,15 @@ func (t *rangeTable) load(inRows, inHead []byte) (err error) {
 		return err
 	}
 	return t.addEncoded(inHead)
+}
+
+// repeat counts as changed all that lies wholly within some bounds.
+func (t *rangeTable) repeat(epoch fleet.Epoch, bounds keyspace.Bounds) {
+	first, end := t.find(epoch, bounds)
+	for i := first; i < end; i++ {
+		r := &t.receipts[i]
+		r.changed = r.changed || bounds.First <= r.bounds.First && r.bounds.Last <= bounds.Last
+	}
 }
 
 func (t *rangeTable) takeChanges() (encoded []byte) {
