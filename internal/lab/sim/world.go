@@ -58,7 +58,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.routes = newRoutes(w)
 	w.conversions = conversions{}
 	// Streams of a few ranges have watches with even seeds, and partitions with two of every four. One of the others stages segments.
-	w.streamThresholds = []stream.Thresholds{{WatchFrom: 1, PartitionRanges: 1}, {}, {WatchFrom: 1, StageFrom: 1}, {PartitionRanges: 1}}[seed%4]
+	w.streamThresholds = []stream.Thresholds{{WatchFrom: 1, PartitionRanges: 1}, {}, {WatchFrom: 1, StageFrom: 1}, {PartitionRanges: 1, StageFrom: 1}}[seed%4]
 	return w
 }
 

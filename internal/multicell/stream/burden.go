@@ -3,8 +3,6 @@ package stream
 import (
 	"cmp"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
 const (
@@ -25,7 +23,9 @@ const (
 type burden struct {
 	crowded bool   // A range of the standby has said so, since the last segment.
 	began   moment // Of the segment that is being stored and applied, if there is one.
-	rate    int    // The bytes of entries a second at which the last segment was; see note.
+
+	rate       int // The bytes of entries a second at which a recent segment was; see note.
+	measuredAt time.Duration
 
 	round time.Duration // What that segment's head took, if it was stored by itself, or zero.
 
@@ -48,13 +48,26 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	b.crowded, b.began = false, moment{}
 	// A segment of any size waits for three rounds: its parts, its head and its shipments. If those counted, slow rounds
 	// would keep the segments small, and small segments would keep the rate low.
-	fixed := min(3*b.round, took/2)
-	b.rate, b.round = int(float64(entryBytes(shipments))/max(took-fixed, time.Millisecond).Seconds()), 0
+	fixed, size := min(3*b.round, took/2), entryBytes(shipments)
+	rate := int(float64(size) / max(took-fixed, time.Millisecond).Seconds())
+	// A segment of one part takes only those rounds, and does not show that a larger one would be slow. One comes after any
+	// hitch, just when there is a backlog to carry.
+	if size > maxApply || rate > b.rate || now-b.measuredAt > stuckAfter {
+		b.rate, b.measuredAt = rate, now
+	}
+	b.round = 0
 	if crowded && (slow || b.careful(now)) { // Segments that are quick only because it is careful are no reason to stop.
 		b.carefulUntil = now + carefulFor
 	}
 	if crowded && slow && entryBytes(shipments) >= heavyEntries {
 		b.yieldUntil = now + 2*took // The next segment may be larger.
+	}
+}
+
+// inherit raises the rate to one that another has reached.
+func (b *burden) inherit(rate int, now time.Duration) {
+	if rate > b.rate {
+		b.rate, b.measuredAt = rate, now
 	}
 }
 
@@ -84,7 +97,7 @@ func (b *burden) partsAtOnce() int {
 }
 
 func (b *burden) noteHead(took, now time.Duration) {
-	if b.headTook = min(took, (3*cmp.Or(b.headTook, took)+took)/4); now-b.partAt > fleet.StallAfter {
+	if b.headTook = min(took, (3*cmp.Or(b.headTook, took)+took)/4); now-b.partAt > stuckAfter {
 		b.parts = 0
 	}
 }
@@ -95,7 +108,7 @@ func (b *burden) notePart(size int, took, now time.Duration) {
 	switch {
 	case size < maxApply/2:
 	case took <= 2*b.headTook+slowSegment:
-		b.parts, b.partAt = min(mostParts, max(1, b.parts)+1), now
+		b.parts, b.partAt = min(mostParts, b.partsAtOnce()+1), now
 	default:
 		b.parts = max(0, b.parts-1)
 	}

@@ -54,7 +54,7 @@ func newPace() pace { return pace{limit: easyLimit, leastLimit: easyLimit} }
 func (p *pace) inherit(received int, now time.Duration) {
 	p.received.Add(now, received)
 	p.limit = min(maxLimit, max(p.limit, received/maxAsking))
-	p.burden.rate = max(p.burden.rate, received)
+	p.burden.inherit(received, now)
 }
 
 // noteRanges gives a stream of few ranges what it would have with six. One range may take all the writes of three nodes,

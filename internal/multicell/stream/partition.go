@@ -136,7 +136,7 @@ func (r *receiver) unite(t *actor.Task, m *member) {
 func (r *receiver) startWorkers(t *actor.Task, m *member, partitions []*partition, among int) bool {
 	err := tryEach(t, partitions, func(t *actor.Task, p *partition) error {
 		start := r.assignment(m, p)
-		start.Received = int(float64(m.peakRate)*flightTime.Seconds()) / among
+		start.Received = int(2*float64(m.peakRate)*flightTime.Seconds()) / among // It begins with a backlog.
 		_, err := r.call(t, p.storedPartition, workerRequest{Start: start}, time.Second)
 		return err
 	})

@@ -99,7 +99,7 @@ func (r *receiver) commitAll(t *actor.Task, prepared []*preparedPartition, stage
 		}
 	})
 	if len(unapplied) > 0 { // Its own segments may all be empty, and it would then send one part at a time.
-		r.pace.burden.rate = max(r.pace.burden.rate, stored.Received)
+		r.pace.burden.inherit(stored.Received, t.Now())
 	}
 	return r.recoverPartitions(t, unapplied)
 }
