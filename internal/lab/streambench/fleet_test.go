@@ -25,6 +25,7 @@ var (
 	nodes     = flag.Int("nodes", 6, "in each cell")
 	roundTrip = flag.Duration("round-trip", 80*time.Millisecond, "between the cells")
 	nodeFlags = flag.String("node-flags", "", "added to every node's, such as --backfill-rate=20MiB")
+	syncDelay = flag.Duration("sync-delay", 0, "added to every sync, so that rounds are as slow as on separate machines")
 	withTLS   = flag.Bool("tls", false, "give the fleet TLS")
 	profiles  = flag.String("profiles", "", "a folder for a CPU profile of each node")
 )
@@ -43,6 +44,9 @@ func newBench(b *testing.B, cells int) *bench {
 	shape := localfleet.Shape{Cells: cells, Nodes: *nodes, Domains: 3, TLS: *withTLS}
 	spec := localfleet.Spec{Binary: fleettest.PlainBinary(b), Shape: shape, NodeFlags: strings.Fields(*nodeFlags)}
 	f := &bench{B: b, fleet: fleettest.Up(b, spec)}
+	if *syncDelay > 0 {
+		f.must(f.fleet.SetDisk(fault.Disk{SyncDelay: *syncDelay}, "east-1", "west-1"))
+	}
 	west, err := f.fleet.Nodes("west-1")
 	f.must(err)
 	f.admin = adminapi.Client{Addr: west[0].Addr, Token: f.fleet.Token()}

@@ -103,6 +103,7 @@ func (r *receiver) resumePartitions(t *actor.Task) {
 		if len(own) > 0 {
 			m.peakRate, m.peakAt = int(float64(r.applied.Received*len(own)/len(r.adopted))/flightTime.Seconds()), t.Now()
 			r.delegate(t, m, own)
+			r.log.Info("the receiver adopts a span's workers", "span", m.Span, "workers", len(own))
 		}
 	}
 	r.adopted = nil
