@@ -34,6 +34,10 @@ type modelMachines struct {
 	decided        map[int]time.Duration // When its last command was.
 }
 
+func newMachines(round time.Duration) *modelMachines {
+	return &modelMachines{round: round, uplinks: map[int]time.Duration{}, loops: map[int]time.Duration{}, decided: map[int]time.Duration{}}
+}
+
 // of returns the machine that leads a command's range. The receiver's is zero.
 func (ms *modelMachines) of(m *model, cmd kv.Command) int {
 	const rowRanges = 10
@@ -83,7 +87,7 @@ func (ms *modelMachines) receive(n *modelNode, size int) {
 func newFestivalModel(t testing.TB, round time.Duration) *model {
 	m := newModel(festivalRanges)
 	t.Cleanup(m.close)
-	m.machines = &modelMachines{round: round, uplinks: map[int]time.Duration{}, loops: map[int]time.Duration{}, decided: map[int]time.Duration{}}
+	m.machines = newMachines(round)
 	m.connecting = 640 * time.Millisecond
 	m.run(4*time.Second, 10)
 	m.valueSize = festivalValue
@@ -92,7 +96,7 @@ func newFestivalModel(t testing.TB, round time.Duration) *model {
 
 // depose has a node lose all that it leads, to one that has no connections yet.
 func (m *model) depose(n *modelNode) {
-	n.deposed, m.deposed = true, append(m.deposed, n)
+	n.deposed = true
 	n.set.Review()
 	n.runBy(m.now)
 }
@@ -101,13 +105,16 @@ func (m *model) moveLeader(standbyRange int) {
 	place := modelPlace{"standby", m.bounds(101, standbyRange).First}
 	if n := m.others[place]; n != nil {
 		delete(m.others, place)
+		m.deposed = append(m.deposed, n)
 		m.depose(n)
 	}
 }
 
-func (m *model) moveReceiver() {
+// moveReceiver starts another receiver. The old one learns of that only after some time.
+func (m *model) moveReceiver(lingers time.Duration) {
 	old := m.receiver
-	m.depose(old)
+	m.deposed = append(m.deposed, old)
+	m.at(m.now+lingers, func() { m.depose(old) })
 	m.receiver = m.newNode("standby", true)
 	m.receiver.set.Follow(old.set.serial, old.set.fleet)
 	m.receiver.set.Review()
@@ -139,11 +146,61 @@ func (m *model) sell(lasts time.Duration) (worst time.Duration) {
 // catchUpSpeed returns how many times the festival's need a stream carries, once it has fallen behind.
 func (m *model) catchUpSpeed() float64 {
 	const timed = 3 * time.Second
-	m.stallLink(8*time.Second, festivalRate)
+	m.stallLink(7*time.Second, festivalRate)
 	m.sell(2 * time.Second)
 	before := m.applied
 	m.sell(timed)
 	return float64(m.applied-before) / float64(festivalRate) / timed.Seconds()
+}
+
+func TestAStreamHasTwiceTheSpeedThatTheFestivalNeeds(t *testing.T) {
+	m := newFestivalModel(t, 20*time.Millisecond)
+	if worst := m.sell(4 * time.Second); worst > 1500*time.Millisecond {
+		t.Errorf("as the sale began, the standby fell %v behind", worst)
+	}
+	if speed := m.catchUpSpeed(); speed < 2 {
+		t.Errorf("it catches up at %.2f times the rate of the writes", speed)
+	}
+	m.mustCatchUp(t)
+}
+
+func TestWorkersKeepUpThoughRoundsAreSlow(t *testing.T) {
+	m := newFestivalModel(t, 50*time.Millisecond)
+	m.sell(9 * time.Second)
+	if worst := m.sell(time.Second); worst > 2*time.Second {
+		t.Errorf("the standby is %v behind", worst)
+	}
+	m.mustCatchUp(t)
+}
+
+func TestASpanIsDividedAgainOnceItsCopyHasSplit(t *testing.T) {
+	m := newModel(4)
+	defer m.close()
+	m.run(divideAfter, 10)
+	m.valueSize, m.unsplit = festivalValue, 2
+	m.run(2*divideAfter, festivalRate/2)
+	before := len(m.workers())
+	m.unsplit = 0
+	if m.run(divideAfter+time.Second, festivalRate/2); before != 2 || len(m.workers()) != 4 {
+		t.Errorf("%d workers have become %d", before, len(m.workers()))
+	}
+	m.mustCatchUp(t)
+}
+
+func TestOneSlowNodeOfTheHomeIsNotTakenForANarrowLink(t *testing.T) {
+	m := newModel(4)
+	defer m.close()
+	m.run(divideAfter, 10)
+	m.valueSize = festivalValue
+	m.run(divideAfter, festivalRate/2)
+	before := m.workers()
+	m.slowness = maxStrideTrip + 100*time.Millisecond
+	m.run(maxStrideTrip+flightTime, festivalRate/2)
+	m.slowness = 0
+	if m.run(time.Second, festivalRate/2); len(before) != 4 || !slices.Equal(m.workers(), before) {
+		t.Errorf("the workers %v have become %v", before, m.workers())
+	}
+	m.mustCatchUp(t)
 }
 
 // BenchmarkFestival needs -benchtime=1x.
@@ -157,7 +214,7 @@ func BenchmarkFestival(b *testing.B) {
 				b.ReportMetric(slices.Max(m.run(3*time.Second, festivalRate)).Seconds(), "steady-lag-s")
 				m.moveLeader(1)
 				b.ReportMetric(m.sell(6*time.Second).Seconds(), "new-leader-s")
-				m.moveReceiver()
+				m.moveReceiver(0)
 				b.ReportMetric(m.sell(8*time.Second).Seconds(), "new-receiver-s")
 				b.ReportMetric(m.behind(festivalRate).Seconds(), "then-s")
 				b.ReportMetric(m.catchUpSpeed(), "x-need")

@@ -34,6 +34,8 @@ type model struct {
 	standby []eval.Applied
 	rows    actortest.Rows
 
+	standbyWrites []int // How many of its home's writes each range has, in their order.
+
 	receiver *modelNode
 	others   map[modelPlace]*modelNode
 	deposed  []*modelNode
@@ -42,7 +44,11 @@ type model struct {
 	refuses  func(kv.Command) bool // Optional.
 	queueing time.Duration         // What each command inside the standby waits, apart from calls.
 
-	machines *modelMachines // Optional.
+	thresholds Thresholds           // For the nodes that have yet to start.
+	delays     func() time.Duration // Optional. It adds to the time that a call takes to arrive.
+	machines   *modelMachines       // Optional.
+	unsplit    int                  // So many of the standby's last ranges are not listed yet.
+	slowness   time.Duration        // Added to each command for the home's first range.
 
 	connecting time.Duration // From a node's first command for the other cell until any leaves.
 
@@ -59,6 +65,7 @@ const (
 
 type modelHomeRange struct {
 	backlog      [][]byte
+	clocks       []kv.Timestamp // Of all its writes.
 	last, closed kv.Timestamp
 	onward       kv.Timestamp
 
@@ -131,6 +138,7 @@ type modelNode struct {
 func newModel(ranges int) *model {
 	release.Advance(release.Stage{Active: release.Newest})
 	m := &model{dice: rand.New(rand.NewPCG(1, 2)), home: make([]modelHomeRange, ranges), standby: make([]eval.Applied, ranges)}
+	m.standbyWrites = make([]int, ranges)
 	m.receiver = m.newNode("standby", true)
 	m.others = map[modelPlace]*modelNode{}
 	m.receiver.set.Follow(1, &fleet.Map{Spans: []fleet.Span{{
@@ -154,8 +162,8 @@ func (m *model) newNode(cell string, leads bool) *modelNode {
 	n.scheduler = actor.NewScheduler(n)
 	n.set = NewReceiverSet(n.scheduler.Go(func(t *actor.Task) { t.Sleep(actor.Forever) }), Config{
 		Cell: cell, Interval: 50 * time.Millisecond, Memory: 512 << 20, Rand: m.dice, Logger: slog.New(slog.DiscardHandler),
-		Origin: fleet.Reading{Clock: 1},
-		Nodes:  func() int { return 1500 },
+		Origin: fleet.Reading{Clock: 1}, Thresholds: m.thresholds,
+		Nodes: func() int { return 1500 },
 		Leads: func(table keyspace.TableID, _ keyspace.Position) bool {
 			return !n.deposed && (leads || table != fleet.StreamTable)
 		},
@@ -199,10 +207,13 @@ func (m *model) bounds(table keyspace.TableID, i int) keyspace.Bounds {
 	return bounds
 }
 
-func (n *modelNode) Ranges(_ string, table keyspace.TableID, done func([]keyspace.Bounds)) {
+func (n *modelNode) Ranges(cell string, table keyspace.TableID, done func([]keyspace.Bounds)) {
 	var all []keyspace.Bounds
 	for i := range n.home {
 		all = append(all, n.bounds(table, i))
+	}
+	if cell == "standby" {
+		all = all[:len(all)-n.unsplit]
 	}
 	done(all)
 }
@@ -224,6 +235,12 @@ func (n *modelNode) Exec(cell string, cmd kv.Command, _ time.Duration, done func
 	outward := delay
 	if cell == "standby" && cmd.Ops[0].Kind != kv.Call {
 		outward += n.queueing
+	}
+	if n.delays != nil && cmd.Ops[0].Kind == kv.Call {
+		outward += n.delays()
+	}
+	if far == 1 && uint64(cmd.Position()) < n.width() {
+		outward += n.slowness
 	}
 	if far == 1 && n.connected == 0 {
 		n.connected = n.now + n.connecting
@@ -296,10 +313,16 @@ func (m *model) apply(i int, after uint64, shipments []byte) eval.Applied {
 	r := &m.standby[i]
 	r.Bounds, r.Role, r.Done, r.Number = m.bounds(101, i), eval.Role{Epoch: 1, Mode: eval.Following, Source: 1}, true, max(r.Number, eval.Joined)
 	r.Done = r.Number >= after
+	var entry eval.Effects
 	for in := codec.NewReader(shipments); r.Done && in.More(); {
-		if number, _, _ := in.Uint(), in.Int(), in.Bytes(); number > r.Number {
+		if number, _, effects := in.Uint(), in.Int(), in.Bytes(); number > r.Number {
+			if clocks := m.home[i].clocks[m.standbyWrites[i]:]; len(clocks) > 0 && clocks[0] == eval.ClockOf(effects) {
+				m.standbyWrites[i]++
+			}
 			r.Number = number
-			m.applied++
+			if entry.Parse(effects) == nil && r.Bounds.Contains(101, entry.Changes[0].Position) {
+				m.applied++
+			}
 		}
 	}
 	return *r
@@ -310,7 +333,7 @@ func (m *model) write() {
 	position := keyspace.Position(m.dice.Uint64())
 	r := &m.home[uint64(position)/m.width()]
 	r.last = max(r.closed+1, modelStart.Add(m.now))
-	r.closed = r.last
+	r.closed, r.clocks = r.last, append(r.clocks, r.last)
 	var noise []byte
 	size := 50 + cmp.Or(m.valueSize, 100)
 	for len(noise) < size {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
 // newBackloggedModel returns a model whose stream has 80 MB to catch up on, and is never divided.
@@ -100,6 +101,24 @@ func TestStagedRowsServeOnlyTheSameShipments(t *testing.T) {
 	}
 	if staged.is(append(slices.Clone(staged.shipments), shipment{seals: true})) {
 		t.Error("they serve a segment that also seals a backfill")
+	}
+}
+
+// A successor takes rows that begin with another number for those of a segment that has been applied.
+func TestStagedRowsServeOnlyTheSegmentThatTheyWereStagedFor(t *testing.T) {
+	m := newModel(2)
+	defer m.close()
+	segment, loaded := []shipment{{number: 2, at: 5, effects: []byte("entry")}}, []shipment(nil)
+	m.receiver.scheduler.Go(func(task *actor.Task) {
+		own, _ := m.receiver.set.claim(task, partitionTag(1, 1))
+		r := m.receiver.set.newReceiver(1, own)
+		staged, _ := r.stage(task, stagedSegment{segment: 7, shipments: segment})
+		if err := r.storeRows(task, &head{Segment: 8}, segment, staged); err == nil {
+			loaded, _ = r.rows.load(task, 1)
+		}
+	})
+	if m.pass(time.Second); len(loaded) != 1 {
+		t.Errorf("a successor finds the shipments %v", loaded)
 	}
 }
 
