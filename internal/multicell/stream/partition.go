@@ -127,7 +127,7 @@ func (r *receiver) mustUnite(m *member, now time.Duration) bool {
 
 // unite has the receiver pull a member's span itself again.
 func (r *receiver) unite(t *actor.Task, m *member) {
-	r.log.Info("the receiver takes a span back from its workers", "span", m.Span)
+	r.log.Info("the receiver takes a span back from its workers", "span", m.Span, "needed", m.needsReceiver, "failed", m.hasFailedWorker())
 	r.stopMember(m)
 	r.startMember(t, m)
 }
