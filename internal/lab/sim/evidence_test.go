@@ -87,8 +87,9 @@ func TestStoryAStandbyTakesNoFreshnessFromAFrozenHome(t *testing.T) {
 		l.must(l.until(fleetPatience, func() bool { return l.watched().Phase == fleet.Frozen }), "the span was not frozen")
 		uninformed := []*site{frozen, standby}
 		l.routes.cut(l.routes.linking([]*site{l.directory}, uninformed))
-		l.must(l.until(fleetPatience, func() bool { return l.watched().Epoch > old.Epoch }), "the span did not move back")
-		l.routes.cut(l.routes.linking([]*site{home}, uninformed))
+		decided := func() bool { s, _ := l.directory.stored.Span(old.ID); return s.Epoch > old.Epoch }
+		l.must(l.until(fleetPatience, decided), "the span did not move back")
+		l.routes.cut(l.routes.linking([]*site{home}, uninformed)) // Before it can pass the news on.
 		l.wait(3 * time.Second)
 		key := []byte(watchedOrder + "late")
 		l.must(l.answersWithin(5*time.Second, l.watched().Home, kv.Op{Kind: kv.Put, Key: key, Value: key}), "the new home took no order")
