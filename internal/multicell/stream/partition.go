@@ -21,10 +21,11 @@ import (
 //  4. The workers apply their entries. If one cannot, the receiver or its successor reads its rows, and applies them.
 //
 // A worker fails whenever its range changes leader. Nothing is cut until another has taken its partition over, from the last
-// segment on, and the other workers keep what they have received. See journal/6522.
+// segment on, and the other workers keep what they have received. See journal/6522. If it is the receiver that is
+// replaced, they all do; see adoption.go.
 //
 // Workers are only for a stream that flows. Whenever one finds anything else, or a partition stays stuck, the receiver goes
-// back to pulling the span itself, just as its successor would. See journal/3452.
+// back to pulling the span itself, from the last segment on. See journal/3452.
 
 const (
 	// A link that carries wideWindow in one period is not narrow, however late some answers are.
