@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/model/stats"
 )
 
@@ -83,6 +84,10 @@ const busyLoop = 0.6
 // ReadLoop follows Read, with the share of that window in which the event loop was at work. It takes two busy windows to
 // give a capacity, since one stall can fill a window.
 func (g *Gauge) ReadLoop(busy float64) {
+	const negligible = 0.05
+	if busy >= negligible && release.IsActive(release.Protocol15) {
+		g.last.LoopPercent = int(100 * min(busy, 1))
+	}
 	before := g.loopCapacity
 	if g.loopCapacity = 0; busy >= busyLoop {
 		g.loopCapacity = int(float64(g.work) / min(busy, 1))

@@ -10,7 +10,7 @@ import (
 
 // Two kinds of range cost far more to hand over than others. One that a hot tag fills has no time to spare for catching up after
 // the pause. One that runs a stream's receiver, or a keeper, restarts it. So such a range anchors its leader, which is
-// relieved of its other ranges instead. Only sickness, a stop or a failure moves an anchor. See journal/8301.
+// relieved of its other ranges instead. An anchor leaves only a node that is sick, or far too slow for it. See journal/8301.
 
 // An anchor is the range that a node keeps leading.
 type anchor struct {
@@ -47,11 +47,11 @@ func (r *round) isTooHotToMove(rng *Range) bool {
 // noteAnchors finds those of a copyset.
 func (r *round) noteAnchors(set *copyset) {
 	for _, rng := range set.ranges {
-		hot, leader := r.hasHotTag(rng, set), r.leaderToBe(rng)
+		hot, leader := r.hasHotTag(rng, set) && !rng.runsStreams(), r.leaderToBe(rng)
 		if !hot && !rng.runsStreams() {
 			continue
 		}
-		a := anchor{id: rng.ID, load: rng.RecentLoad, hot: hot, rank: cost{oneIf(!hot), oneIf(rng.runsStreams()), -rng.RecentLoad}}
+		a := anchor{id: rng.ID, load: rng.RecentLoad, hot: hot, rank: cost{oneIf(!hot), -rng.RecentLoad}}
 		if old, ok := r.anchors[leader]; !ok || a.rank.isLess(old.rank) {
 			r.anchors[leader] = a
 		}

@@ -121,3 +121,10 @@ func TestBusyReceiversAndQuietLeadersAreSpreadOverMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiversLeaderMayBeHandedOtherRanges(t *testing.T) {
+	v := ledByOne(45_000, 45_000, 60_000, 30_000)
+	makeReceiver(&v.Ranges[3])
+	v.Ranges[2].Leader, v.Ranges[3].Leader, v.Ranges[0].RecentLoad = 2, 3, 60_000
+	wantLeaders(t, newPlanner(), 0, v, 1, 3, 2, 3)
+}

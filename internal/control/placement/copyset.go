@@ -66,6 +66,7 @@ func (r *round) leadByLoad() {
 			served[r.leaderToBe(rng)] += rng.RecentLoad
 		}
 	}
+	r.learnSpeeds(sets, served)
 	for i := range sets {
 		sets[i] = r.withRefusals(sets[i], served)
 		for _, rng := range sets[i].ranges {
@@ -156,7 +157,9 @@ func (r *round) couldTake(id cell.NodeID, rng *Range) bool {
 // addLeader relieves the busiest leader of a copyset that can be relieved, and reports whether any has too much to do.
 func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded bool) {
 	limit := r.loadLimit(set)
-	leaders := slices.DeleteFunc(r.leadersOf(set), func(id cell.NodeID) bool { return loads[id] <= limit && r.hotLoad(id) == 0 })
+	leaders := slices.DeleteFunc(r.leadersOf(set), func(id cell.NodeID) bool {
+		return loads[id] <= limit && r.hotLoad(id) == 0 && r.loops[id].percent(loads[id]) < pressedLoop
+	})
 	if len(leaders) == 0 {
 		return false
 	}
@@ -164,9 +167,11 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 		return true // A range that has just changed looks idle.
 	}
 	r.rememberLoads(set)
-	slices.SortStableFunc(leaders, func(a, b cell.NodeID) int { return cmp.Compare(loads[b], loads[a]) })
+	slices.SortStableFunc(leaders, func(a, b cell.NodeID) int {
+		return cmp.Or(cmp.Compare(r.loops[b].percent(loads[b]), r.loops[a].percent(loads[a])), cmp.Compare(loads[b], loads[a]))
+	})
 	for _, from := range leaders {
-		if r.isAtRest(set) {
+		if r.isAtRest(set) && !r.isAtEase(from, loads[from]) {
 			r.relieveLeader(set, from, loads)
 		}
 	}
@@ -189,19 +194,17 @@ func (r *round) relieveLeader(set *copyset, from cell.NodeID, loads map[cell.Nod
 		if rest*negligible < loads[from] {
 			break
 		}
-		load := rng.offeredLoad()
-		rest -= load
-		if _, recent := r.shifted[rng.ID]; recent || r.isAnchored(rng) || r.busy(rng) || load == 0 {
+		rest -= rng.offeredLoad()
+		if rng.offeredLoad() == 0 || r.busy(rng) || !r.mayShift(rng, loads) {
 			continue
 		}
 		var choice best[cell.NodeID]
 		for _, id := range without(set.voters, from) {
-			if r.couldTake(id, rng) {
-				choice.offer(id, cost{loads[id] + hotHeadroom*max(0, r.hotLoad(id)-r.hotLoad(from))})
+			if gains, percent := r.wouldGain(rng, id, loads); gains && r.couldTake(id, rng) {
+				choice.offer(id, cost{percent, loads[id] + hotHeadroom*r.hotLoad(id)})
 			}
 		}
-		// Each hand-over clearly lowers the sum of the squares of the loads, so none is undone.
-		if gap := loads[from] - choice.cost[0]; choice.found && 2*gap >= 3*load && 5*gap >= loads[from] {
+		if choice.found {
 			r.shift(rng, choice.value, loads)
 		}
 	}
@@ -288,7 +291,9 @@ func (r *round) gatherLeaders(set *copyset, led leaderCounts, loads map[cell.Nod
 	for _, id := range set.voters {
 		own := set.sum(id, (*Range).peakLoad)
 		isReliable := !slices.ContainsFunc(leaders, func(leader cell.NodeID) bool { return r.isLessReliable(id, leader) })
-		if r.node(id).mayLead() && isReliable && (own == total || loads[id]+total-own <= r.loadLimit(set) && r.hotLoad(id) == 0) {
+		after := loads[id] + total - own
+		hasRoom := after <= r.loadLimit(set) && r.hotLoad(id) == 0 && r.loops[id].percent(after) < easyLoop
+		if r.node(id).mayLead() && isReliable && (own == total || hasRoom) {
 			streams := set.sum(id, func(rng *Range) int { return oneIf(rng.runsStreams()) })
 			choice.offer(id, cost{-streams, led.byNode[id], led.byMachine[r.machineOf(id)], -set.sum(id, func(*Range) int { return 1 }), -own})
 		}

@@ -68,10 +68,12 @@ type Planner struct {
 type Experience struct {
 	capacities map[cell.NodeID]nodeCapacity
 	losses     map[cell.NodeID][]time.Time // When each lost leaderships that it was not asked for.
+	speeds     map[cell.NodeID]speed
 }
 
 func (e Experience) clone() Experience {
-	c := Experience{capacities: map[cell.NodeID]nodeCapacity{}, losses: map[cell.NodeID][]time.Time{}}
+	c := Experience{capacities: map[cell.NodeID]nodeCapacity{}, losses: map[cell.NodeID][]time.Time{}, speeds: map[cell.NodeID]speed{}}
+	maps.Copy(c.speeds, e.speeds)
 	maps.Copy(c.capacities, e.capacities)
 	for id, times := range e.losses {
 		c.losses[id] = slices.Clone(times)
@@ -116,7 +118,8 @@ type round struct {
 	shaken map[cell.NodeID]bool
 
 	anchors  map[cell.NodeID]anchor
-	busyCell *bool // See isBusy.
+	loops    map[cell.NodeID]loopTime // See learnSpeeds.
+	busyCell *bool                    // See isBusy.
 
 	sharedBytes   sharing     // See isCrowded.
 	shareLimit    uint64      // The most that two nodes should share.

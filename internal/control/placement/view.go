@@ -51,6 +51,7 @@ type Node struct {
 
 	Refused      int // Requests a second, lately.
 	LoopCapacity int // See cell.Use.
+	LoopPercent  int // Likewise.
 
 	// HalfSteady says that it has been well for half of Policy.SteadyAfter, which is enough to relieve a busy leader.
 	HalfSteady bool

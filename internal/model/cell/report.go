@@ -110,6 +110,9 @@ type Use struct {
 	// LoopCapacity is the load, in commands a second, that would fill the node's event loop. It is zero unless that is busy.
 	LoopCapacity int `json:"loop_capacity,omitempty"`
 
+	// LoopPercent is the share of the time in which that loop was at work, or waiting for a processor. It is zero if that is negligible.
+	LoopPercent int `json:"loop_percent,omitempty"`
+
 	// CompactionBytes is the part of FreeBytes that is kept for the store's compactions.
 	CompactionBytes uint64 `json:"compaction_bytes,omitempty"`
 }
