@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -167,6 +168,20 @@ func TestALoopHasACapacityOnlyAfterTwoBusyWindows(t *testing.T) {
 		g.Read(time.Duration(i+1)*Window, &cell.StatusReport{Replicas: []cell.ReplicaStatusReport{led}}, stats.Histogram{}, 0, step.busy, 0)
 		if g.ReadLoop(step.busy); g.Last().LoopCapacity != step.want || g.Last().Requests[7] != 2000 {
 			t.Errorf("after window %d, want a capacity of %d, got %+v", i, step.want, g.Last())
+		}
+	}
+}
+
+func TestALoopsBusyTimeIsReportedUnlessItIsNegligible(t *testing.T) {
+	release.Advance(release.Stage{Active: release.Protocol15})
+	var g Gauge
+	for i, step := range []struct {
+		busy float64
+		want int
+	}{{0.3, 30}, {0.01, 0}, {1.2, 100}} {
+		g.Read(time.Duration(i+1)*Window, &cell.StatusReport{}, stats.Histogram{}, 0, step.busy, 0)
+		if g.ReadLoop(step.busy); g.Last().LoopPercent != step.want {
+			t.Errorf("after %+v, got %+v", step, g.Last())
 		}
 	}
 }

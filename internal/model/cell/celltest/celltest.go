@@ -35,6 +35,8 @@ type Node struct {
 	Sick      cell.Sickness
 	Stuck     bool // Its peers hear it, but it gives up what it leads.
 	Counters  cell.Counters
+
+	LoopPercent int
 }
 
 // Node returns a node, which is down until the caller says otherwise.
@@ -120,7 +122,7 @@ func (c *Cell) split(left *Range, split cell.Split) {
 // StatusReport returns what a node would report.
 func (c *Cell) StatusReport(node cell.NodeID) cell.StatusReport {
 	statusReport := cell.StatusReport{DiskFull: c.Node(node).DiskFull, Sick: c.Node(node).Sick, Counters: c.Node(node).Counters}
-	statusReport.Use.FreeBytes = c.Node(node).FreeBytes
+	statusReport.Use.FreeBytes, statusReport.Use.LoopPercent = c.Node(node).FreeBytes, c.Node(node).LoopPercent
 	for _, r := range c.Ranges {
 		if _, here := r.ReplicaOn(node); here && r.copying[node] > 0 && !c.fits(r, node) {
 			statusReport.NoRoomFor = append(statusReport.NoRoomFor, r.ID)
