@@ -121,16 +121,12 @@ func (b *Bucket) remove(ctx context.Context, name string) error {
 }
 
 func (b *Bucket) clear(ctx context.Context) error {
-	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + rowsFolder + "/", Recursive: true}) {
-		err := object.Err
-		if err == nil {
-			err = b.s3.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{})
-		}
-		if err != nil {
-			return b.failure(err)
-		}
+	rows := b.within(rowsFolder)
+	names, err := rows.list(ctx)
+	if err != nil {
+		return err
 	}
-	return context.Cause(ctx)
+	return each(ctx, len(names), listsAtOnce, func(ctx context.Context, i int) error { return rows.remove(ctx, names[i]) })
 }
 
 func (b *Bucket) open(ctx context.Context, name string) (io.ReadCloser, error) {

@@ -82,7 +82,7 @@ func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Option
 	if err != nil {
 		return err
 	}
-	if len(layout.Parts) == 0 {
+	if layout.dropUnlistedParts(); len(layout.Parts) == 0 {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the fleet has no table yet")
 	}
 	if layout.Restoring != "" {
@@ -137,6 +137,7 @@ func create(ctx context.Context, f Fleet, m *Manifest, feeds *follower, o Option
 			}
 		}
 		layout = later
+		layout.dropUnlistedParts()
 	}
 }
 
@@ -185,13 +186,13 @@ func (r *reader) readAll(ctx context.Context, store Store) ([]File, error) {
 	for i, p := range r.parts {
 		r.left[p.Cell] = cmp.Or(r.left[p.Cell], new(atomic.Int32))
 		r.left[p.Cell].Add(1)
-		files[i] = File{Name: fileName(i), Table: p.Table, Cell: p.Cell, First: p.Bounds.First, Last: p.Bounds.Last}
+		files[i] = File{Name: fileName(i), Table: p.Table, Cell: p.Cell, First: p.Bounds.First, Last: p.Bounds.Last, LossEpoch: p.LossEpoch}
 	}
 	if err := store.fill(ctx, r, files); err != nil {
 		return files, err
 	}
 	r.meter.finish()
-	return files, nil
+	return files, r.noteUnconfirmed(ctx, files)
 }
 
 // eachPart passes read a cursor at the start of each part, for so many of one cell's parts at a time.

@@ -208,13 +208,14 @@ func insistAt(ctx context.Context, f Fleet, p Part, attempt func(context.Context
 // suspectMoveAfter is longer than an election, or than most cuts take to arrive.
 const suspectMoveAfter = 3 * time.Second
 
+// hasMoved also reports true if the part's table has been dropped.
 func hasMoved(ctx context.Context, f Fleet, p Part) bool {
 	var layout Layout
 	if f.Call(ctx, MethodLayout.Name, nil, &layout) != nil {
 		return false
 	}
 	now, ok := layout.partAt(p.Table, p.Bounds.First)
-	return ok && !now.sameCopy(p)
+	return !layout.hasTablesOf([]Part{p}) || ok && !now.sameCopy(p)
 }
 
 func hasCode(err error, code string) bool {

@@ -36,6 +36,10 @@ type File struct {
 	Rows   int64             `json:"rows"`
 	Size   int64             `json:"size"`
 	SHA256 string            `json:"sha256"`
+
+	// LossEpoch is the span's at the cut. Unconfirmed says that its standby may have lacked some of the writes. See dropped.go.
+	LossEpoch   uint64 `json:"loss_epoch,omitempty"`
+	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 }
 
 const (

@@ -94,7 +94,7 @@ type StepRequest struct {
 
 // Restores reports whether the step is any but a backup's, and so may change keys or request IDs.
 func (r StepRequest) Restores() bool {
-	return !slices.Contains([]eval.Verb{eval.Look, eval.Mark, eval.Await, eval.Read, eval.Release}, r.Step.Verb)
+	return !slices.Contains([]eval.Verb{eval.Look, eval.Mark, eval.Await, eval.Read, eval.Confirm, eval.Release}, r.Step.Verb)
 }
 
 // MaxStepSize bounds the JSON of a StepRequest.
@@ -209,6 +209,12 @@ func (l *Layout) partAt(table string, at keyspace.Position) (Part, bool) {
 		}
 	}
 	return Part{}, false
+}
+
+// dropUnlistedParts leaves out the parts of a table that is being dropped, and of a group that has no table.
+func (l *Layout) dropUnlistedParts() {
+	stored := storedTables(l.Tables)
+	l.Parts = slices.DeleteFunc(l.Parts, func(p Part) bool { return !stored[p.Table] })
 }
 
 // hasTablesOf reports whether the tables of some earlier parts still exist.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -141,10 +143,14 @@ func (m *Moment) history(table string) (links chain, final int, _ error) {
 	for end < len(m.chain) && m.chain[end].continues(table) {
 		end++
 	}
+	undoer, holds := m.chain[m.final:].doubter(table), "may hold"
 	if end < len(m.chain) && slices.Contains(m.chain[end].Undone, table) {
-		return nil, 0, errNotCovered("the copy of table %s from %s holds writes that a failover then dropped", table, timeText(m.chain[first].Time())).
-			Advise("Restore a time before that one, or from %s on. To have those writes all the same, move %s, the later backups and the file %q away.",
-				timeText(m.chain[end].Time()), m.chain[end].store, latestFile)
+		undoer, holds = m.chain[end], "holds"
+	}
+	if undoer != nil {
+		return nil, 0, errNotCovered("the copy of table %s from %s %s writes that a failover then dropped", table, timeText(m.chain[first].Time()), holds).
+			Advise("Restore an earlier time, or one from %s on. To have those writes all the same, move %s, the later backups and the file %q away.",
+				timeText(undoer.Time()), undoer.store, latestFile)
 	}
 	return m.chain[first:end], m.final - first, nil
 }
@@ -194,12 +200,12 @@ func (m *Moment) applyFile(ctx context.Context, link *Manifest, table string, fi
 		return c.Version > m.through || slices.ContainsFunc(laterNotices, func(d *Dropped) bool { return d.covers(keyspace.PositionOf(c.Key), &c) })
 	})
 	if err == nil && len(changes) > 0 && m.overlay == nil {
-		m.overlay, err = newOverlay()
+		m.overlay, err = newOverlay(vfs.Default)
 	}
 	if err != nil || len(changes) == 0 {
 		return err
 	}
-	return m.overlay.apply(table, changes)
+	return m.overlay.apply(ctx, table, changes)
 }
 
 // addFile adds the sources for one file of rows and own IDs.

@@ -2,11 +2,15 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -18,6 +22,10 @@ import (
 type overlay struct {
 	dir string
 	db  *pebble.DB
+
+	// failed ends at Pebble's first failure to write. It would try again for ever, and hold up every commit and the closing.
+	failed     context.Context
+	committing atomic.Bool
 }
 
 // overlayPageSize is the size at which a page of an overlay's rows ends.
@@ -28,19 +36,29 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func newOverlay() (*overlay, error) {
+func newOverlay(fs vfs.FS) (*overlay, error) {
 	dir, err := os.MkdirTemp("", "cellstone-restore-")
 	if err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(dir, &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, Logger: quietLogger{pebble.DefaultLogger}})
+	failed, fail := context.WithCancelCause(context.Background())
+	listener := &pebble.EventListener{BackgroundError: func(err error) {
+		fail(fmt.Errorf("cannot keep the changes in %s; set TMPDIR to a folder with more room: %w", os.TempDir(), err))
+	}}
+	db, err := pebble.Open(dir, &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, Logger: quietLogger{pebble.DefaultLogger}, EventListener: listener, FS: fs})
 	if err != nil {
+		fail(err)
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	return &overlay{dir, db}, nil
+	return &overlay{dir: dir, db: db, failed: failed}, nil
 }
 
-func (o *overlay) close() error { return errors.Join(o.db.Close(), os.RemoveAll(o.dir)) }
+func (o *overlay) close() error {
+	if o.failed.Err() != nil || o.committing.Load() {
+		return os.RemoveAll(o.dir) // The database goes with the process.
+	}
+	return errors.Join(o.db.Close(), os.RemoveAll(o.dir))
+}
 
 // overlayKey sorts as a range's rows do.
 func overlayKey(b []byte, table string, p keyspace.Position, key []byte) []byte {
@@ -48,9 +66,8 @@ func overlayKey(b []byte, table string, p keyspace.Position, key []byte) []byte 
 }
 
 // apply takes changes in their order. A key that is gone has an empty value.
-func (o *overlay) apply(table string, changes []changefeed.Change) error {
+func (o *overlay) apply(ctx context.Context, table string, changes []changefeed.Change) error {
 	batch := o.db.NewBatch()
-	defer batch.Close()
 	var key, value []byte
 	for _, c := range changes {
 		if key, value = overlayKey(key[:0], table, keyspace.PositionOf(c.Key), c.Key), value[:0]; c.Kind == changefeed.Written {
@@ -60,7 +77,18 @@ func (o *overlay) apply(table string, changes []changefeed.Change) error {
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	committed := make(chan error, 1)
+	o.committing.Store(true)
+	go func() { committed <- errors.Join(batch.Commit(pebble.NoSync), batch.Close()) }()
+	select {
+	case err := <-committed:
+		o.committing.Store(false)
+		return err
+	case <-o.failed.Done():
+		return context.Cause(o.failed)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // unchanged returns those of some rows, which are in order, whose keys have no change.

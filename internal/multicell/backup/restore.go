@@ -70,12 +70,16 @@ func Plan(ctx context.Context, f Fleet, store Store, o Options) (_ *Restore, err
 	for i := 0; i < len(r.Manifest.Tables) && err == nil; i++ {
 		err = r.planTable(r.Manifest.Tables[i])
 	}
-	if err == nil && len(r.Creates) > 0 {
-		// Only those who would create the tables know whether there are nodes for them.
-		_, err = call(ctx, f, adminapi.MethodCheckTables, trialOf(r.Creates))
+	for specs := range slices.Chunk(r.Creates, tablesInATrial) {
+		if err == nil { // Only those who would create the tables know whether there are nodes for them.
+			_, err = call(ctx, f, adminapi.MethodCheckTables, trialOf(specs))
+		}
 	}
 	return r, err
 }
+
+// tablesInATrial keeps a request within adminapi.MaxRequestSize, and the directory free for its leases.
+const tablesInATrial = 100
 
 // Close frees the restore's temporary files.
 func (r *Restore) Close() { r.moment.Close() }

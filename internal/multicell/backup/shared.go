@@ -77,12 +77,12 @@ func (to destinations) sort(storedTable string, rows []eval.Keyed) map[string][]
 	return sorted
 }
 
-// tablesIn returns the backup's tables that the fleet already stores in some table.
+// tablesIn returns the backup's tables that the fleet already stores in some table, in the order that eval.Step needs.
 func (r *Restore) tablesIn(storedTable string) (names []string) {
 	for _, spec := range r.Manifest.Tables {
 		if i := indexOf(r.layout.Tables, r.options.nameOf(spec.Name)); i >= 0 && r.layout.Tables[i].StoredIn() == storedTable {
 			names = append(names, r.layout.Tables[i].Name)
 		}
 	}
-	return names
+	return slices.Sorted(slices.Values(names))
 }

@@ -69,7 +69,9 @@ func (a *app) verifyBackupCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := a.within(cmd.Context(), backupTimeout)
 		defer cancel()
-		m, err := backup.Verify(ctx, *store, backup.Options{Progress: a.backupProgress, Notice: a.progress})
+		m, err := unlessStuck(ctx, func() (*backup.Manifest, error) {
+			return backup.Verify(ctx, *store, backup.Options{Progress: a.backupProgress, Notice: a.progress})
+		})
 		if err != nil {
 			failed := *classify(err)
 			failed.exit = exitFailed // It is a check.
@@ -133,7 +135,7 @@ func (a *app) restore(ctx context.Context, r *backup.Restore, dryRun bool) error
 		return a.say(object, "Nothing was changed. Backup %s can be restored: %s.", m.ID, backupSummary(m))
 	}
 	if err := r.Run(ctx); err != nil {
-		return restoreFailure(err)
+		return restoreFailure(err, r.Manifest.Time())
 	}
 	if object["kept"] = r.Kept; r.Kept > 0 {
 		return a.say(object, "Backup %s is restored: %s. Clients had written %d of the keys meanwhile, and their values were kept.", m.ID, backupSummary(m), r.Kept)
@@ -142,13 +144,15 @@ func (a *app) restore(ctx context.Context, r *backup.Restore, dryRun bool) error
 }
 
 // restoreFailure leaves an error as a refusal only if the run has changed nothing.
-func restoreFailure(err error) error {
+// A duration for --at, or no time, may stand for another moment in the next run, so the advice has the exact one.
+func restoreFailure(err error, moment time.Time) error {
+	again := "Run the same command again, with --at " + moment.Format(time.RFC3339Nano) + "."
 	switch {
 	case errors.Is(err, backup.ErrEndUnconfirmed):
 		return fail(exitUnknown, "interrupted", "%v", err).
-			advise("Run the same command again. If that is refused because a table has keys, the restore is complete.")
+			advise("%s If that is refused because a table has keys, the restore is complete.", again)
 	case errors.Is(err, backup.ErrInterrupted):
-		return fail(exitUnknown, "interrupted", "%v", err).advise("Some of its keys may be missing. Run the same command again.")
+		return fail(exitUnknown, "interrupted", "%v", err).advise("Some of its keys may be missing. %s", again)
 	case errors.Is(err, backup.ErrMayHaveClosed):
 		return fail(exitUnknown, backup.CodeOvertaken, "%v", err).advise("If `cellstone inventory check` finds closed shards, add --repair.")
 	case errors.Is(err, backup.ErrEnded):
@@ -222,8 +226,33 @@ func (a *app) throughAnyNode(ctx context.Context, work func(context.Context, bac
 	if _, err := r.Node(ctx); err != nil {
 		return unanswered(exitRefused, err)
 	}
-	if err = work(ctx, r); err != nil && ctx.Err() != nil && !hasCode(err, "interrupted") {
+	_, err = unlessStuck(ctx, func() (none struct{}, _ error) { return none, work(ctx, r) })
+	if err != nil && ctx.Err() != nil && !hasCode(err, "interrupted") {
 		return fail(exitRefused, "canceled", "%v", context.Cause(ctx))
 	}
 	return err
+}
+
+// cleanUpPatience is more than a backup needs to release its cut and delete its files.
+const cleanUpPatience = 30 * time.Second
+
+// unlessStuck gives up on work that outlasts its context for long. Nothing interrupts a call to a folder whose disk or server hangs.
+func unlessStuck[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
+	var result T
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = work()
+		ended <- err
+	}()
+	stuck, giveUp := context.WithCancel(context.Background())
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cleanUpPatience, giveUp) })()
+	select {
+	case err := <-ended:
+		return result, err
+	case <-stuck.Done():
+		return none, fail(exitUnknown, "interrupted", "%v, and the work has not stopped within %v", context.Cause(ctx), cleanUpPatience).
+			advise("See whether a disk hangs, and run the command again.")
+	}
 }

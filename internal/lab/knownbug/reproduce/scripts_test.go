@@ -22,13 +22,6 @@ var scripts = []script{
 
 	// Backups.
 	{command: "shown-6-resumed-restore-brings-back-deleted-keys.py", bug: knownbug.Bug{ID: "shown-6", Symptom: verdict, Soak: true}},
-	{command: "ops-4-restore-mixes-into-a-shared-table-with-keys.py", bug: knownbug.Bug{ID: "ops-4", Symptom: verdict, Soak: true}},
-	{command: "shown-8-restore-brings-back-a-dropped-write.py", bug: knownbug.Bug{ID: "shown-8", Symptom: verdict, Soak: true}},
-	{command: "ops-2-backup-of-many-tables-cannot-be-restored.py", bug: knownbug.Bug{ID: "ops-2", Symptom: verdict, Soak: true}},
-	{command: "ops-1-no-backup-ends-after-a-shared-table-is-dropped.py", bug: knownbug.Bug{ID: "ops-1", Symptom: verdict, Soak: true}},
-	{command: "ops-8-dropping-a-table-fails-a-running-backup.py", bug: knownbug.Bug{ID: "ops-8", Symptom: verdict, Soak: true}},
-	{command: "ops-12-restore-hangs-when-its-temporary-folder-is-full.py", bug: knownbug.Bug{ID: "ops-12", Symptom: verdict, Soak: true}},
-	{command: "user-5-restore-refuses-its-own-advice.py", bug: knownbug.Bug{ID: "user-5", Symptom: verdict, Soak: true}},
 
 	// Jobs that do the wrong thing.
 	{command: "tasks-4-rollback-undoes-an-earlier-release.py", bug: knownbug.Bug{ID: "tasks-4", Symptom: verdict, Soak: true}},
