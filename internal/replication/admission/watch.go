@@ -11,6 +11,7 @@ const (
 
 // A watch follows a queue whose delay is over target. The zero value has yet to begin.
 type watch struct {
+	began         time.Duration
 	grace, glance mark
 	served        bool // In this glance.
 	outgrown      int
@@ -25,7 +26,7 @@ type mark struct {
 // stands reports whether the queue has just shown that it will not drain.
 func (w *watch) stands(now time.Duration, count int) (stands bool) {
 	if w.grace.until == 0 {
-		*w = watch{grace: mark{now + grace, count}, glance: mark{now + glance, count}}
+		*w = watch{began: now, grace: mark{now + grace, count}, glance: mark{now + glance, count}}
 	}
 	if now >= w.glance.until {
 		if w.outgrown++; !w.served || count <= w.glance.count+w.glance.count/10 {
