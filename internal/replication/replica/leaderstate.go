@@ -87,6 +87,7 @@ func (r *Replica) becomeLeader() {
 	r.leaderState = &leaderState{replica: r, opening: last, last: last, stirred: true, nextTick: r.now() + r.tickEvery()}
 	r.leaderState.barrierFor = r.state.Range.Generation
 	r.leaderState.queue = admission.NewQueue(r.env.Gate, refuse)
+	r.leaderState.queue.TurnedAway = r.leaderState.load.demand.note
 	r.env.Host.Changed()
 	previous, _ := r.log.Term(last - 1)
 	afterFailure := previous%cell.TermsPerTrust > initialTerm && r.election.handedOver != r.term

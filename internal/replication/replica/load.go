@@ -68,11 +68,12 @@ func (d *demand) advance(now time.Duration, bounds keyspace.Bounds) {
 	}
 }
 
-// note counts some commands for one position.
+// note counts some commands, of which p is a sample. So they are sampled once at most, however many they are.
 func (d *demand) note(p keyspace.Position, commands int) {
 	d.inWindow += commands
 	stride := leastStride + d.stride
-	for d.passed += commands; d.passed >= stride; d.passed -= stride {
+	if d.passed += commands; d.passed >= stride {
+		d.passed %= stride
 		d.samples[d.taken%sampleCount] = p
 		d.taken++
 	}
