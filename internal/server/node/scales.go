@@ -17,6 +17,12 @@ const restFactor = 19
 // again after a quarter of the time for which it has been quiet, and at least this often.
 const maxWeightAge = 20 * time.Second
 
+// A large replica is costly to weigh, and a few seconds of writes change it by little.
+const (
+	largeWeight    = 64 << 20
+	largeWeightAge = 5 * time.Second
+)
+
 // scales weigh the node's replicas in the background. A store that is busy can take
 // seconds over that, and a status report that waited would make the node look stuck.
 type scales struct {
@@ -34,7 +40,8 @@ type weight struct {
 }
 
 func (w weight) isFresh(applied uint64, now time.Time) bool {
-	return applied == w.applied && now.Sub(w.weighedAt) < min(now.Sub(w.changedAt)/4, maxWeightAge)
+	age := now.Sub(w.weighedAt)
+	return w.bytes >= largeWeight && age < largeWeightAge || applied == w.applied && age < min(now.Sub(w.changedAt)/4, maxWeightAge)
 }
 
 type weighedReplica struct {
