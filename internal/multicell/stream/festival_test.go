@@ -173,6 +173,21 @@ func TestWorkersKeepUpThoughRoundsAreSlow(t *testing.T) {
 	m.mustCatchUp(t)
 }
 
+func TestTheStatedLagFallsWhileWorkersKeepFailing(t *testing.T) {
+	const rate = festivalRate / 2
+	m := newFestivalModel(t, 20*time.Millisecond)
+	m.connecting, m.crowded = 0, true
+	m.run(4*time.Second, rate)
+	m.stallLink(5*time.Second, rate)
+	for i := range 4 {
+		m.run(1500*time.Millisecond, rate)
+		m.moveLeader(i % 2)
+	}
+	if stated, behind := m.run(time.Millisecond, rate)[0], m.behind(rate); stated > behind+2*time.Second {
+		t.Errorf("the standby is %v behind, and its stated lag is %v", behind, stated)
+	}
+}
+
 func TestASpanIsDividedAgainOnceItsCopyHasSplit(t *testing.T) {
 	m := newModel(4)
 	defer m.close()

@@ -15,14 +15,18 @@ import (
 // lastServed returns the last moment at which the whole of the member's home is known to have been serving. A source's
 // served is when the last pull was sent that found all its ranges so.
 func (m *member) lastServed() moment {
+	if whole := m.sourcesServed(); whole.known {
+		m.served = m.served.orLater(whole.at)
+	}
+	return m.served
+}
+
+func (m *member) sourcesServed() moment {
 	whole := moment{at: actor.Forever, known: m.ranges() > 0}
 	for f := range m.sources {
 		whole = whole.orEarlier(f.served)
 	}
-	if whole.known {
-		m.served = m.served.orLater(whole.at)
-	}
-	return m.served
+	return whole
 }
 
 // orEarlier is unknown if either moment is.
