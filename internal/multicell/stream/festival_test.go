@@ -227,8 +227,12 @@ func BenchmarkFestival(b *testing.B) {
 				m.crowded = crowded
 				b.ReportMetric(m.sell(12*time.Second).Seconds(), "start-s")
 				b.ReportMetric(slices.Max(m.run(3*time.Second, festivalRate)).Seconds(), "steady-lag-s")
-				m.moveLeader(1)
-				b.ReportMetric(m.sell(6*time.Second).Seconds(), "new-leader-s")
+				var afterMoves time.Duration
+				for i := range festivalRanges {
+					m.moveLeader(i)
+					afterMoves += m.sell(5 * time.Second)
+				}
+				b.ReportMetric(afterMoves.Seconds()/festivalRanges, "new-leader-s")
 				m.moveReceiver(0)
 				b.ReportMetric(m.sell(8*time.Second).Seconds(), "new-receiver-s")
 				b.ReportMetric(m.behind(festivalRate).Seconds(), "then-s")
