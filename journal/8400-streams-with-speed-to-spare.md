@@ -39,7 +39,7 @@ With rounds from 50 ms it showed why divided streams were slow, which nobody had
 | Deflate the parts that are applied | Not built. It saves a sixth of the receiver's bytes, and adds work to the standby's loops. |
 | **Divide from 12 MiB/s, and make workers quick and cheap to replace** | Chosen. |
 | Apply all that the receiver holds before dividing | Not built. That goes at the receiver's speed, while workers fetch it again at 60 to 230 MB/s. An early division drops only what has come since the last segment. |
-| Let a successor divide again at once | Built, and replaced by adoption. With rounds from 50 ms, a move put the stream 2.3 s further behind. |
+| Let a successor divide again at once | Built, and replaced by adoption. With rounds from 50 ms, a move put the stream about 2 s further behind. |
 | Run workers where their rows are, since those leaders move less | Not built. At the festival they moved as often: once in 70 s, against once in 60. |
 | Let a worker that has lost its range finish applying (`1a6826dd`) | Built, and not kept. The stream was 1.50 s behind after a move, and 1.48 without it. The new worker's connections take longer. |
 
@@ -59,7 +59,7 @@ The model is exact, but any change reshuffles its rounds, which moves a speed by
 | No adoption | 2.38; 1.92 | 1.1; 3.2 | 1.3; 2.5 | **1.8; 5.0** |
 | Nodes do not connect ahead | 2.47; 1.87 | **1.9; 4.0** | 1.7; 3.4 | 0.7; 1.7 |
 
-- The third row shows no gain, because a sale at the full rate passes 32 MiB/s for a moment, and is then divided anyway. The lower threshold is for rates and machines at which it would not be.
+- The third row shows no gain, because that sale was divided anyway, probably as it passed 32 MiB/s for a moment. The lower threshold is for rates and machines at which it would not be.
 - A worker's own time, with the rule for small segments and nothing else, gained nothing: 1.05 and 0.47. We had expected it to be most of the cure.
 - A home that is overloaded gives each range twice its writes, on purpose. The speed is then 1.9.
 - With rounds from 100 ms the speed is 0.8, against 0.2. That stream still never catches up.
