@@ -114,3 +114,17 @@ func TestDNSFindsAServiceInAnyCaseAndDeniesNoNameAboveIt(t *testing.T) {
 		})
 	}
 }
+
+func TestATeamCannotTakeAServicesCallersByAnotherCase(t *testing.T) {
+	sh := newFleet(t, "--cells=1", "--nodes=3", "--batch=1", "--tls", "--node-flag=--trust-tasks", withDNS)
+	sh.ok("job", "run", "--name=Shop", "--service", "--port=http", "--wait", "--", "sleep", "1000")
+	team := "--token=" + sh.ok("token", "create", "search", "--role=jobs:search").object()["token"].(string)
+	for _, name := range []string{"shop", "SHOP"} {
+		sh.run("job", "run", team, "--name="+name, "--service", "--port=http", "--", "sleep", "1000").fails(3, "forbidden")
+	}
+	sh.ok("job", "run", team, "--name=shop", "--service", "--", "sleep", "1000")
+	sh.eventually("a namesake without ports hides nothing", func() bool {
+		reply, err := dns.Exchange(new(dns.Msg).SetQuestion("shop.job.cellstone.internal.", dns.TypeSRV), sh.resolver())
+		return err == nil && len(reply.Answer) == 1
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -96,14 +97,21 @@ func (g Grant) Tables() job.TableAccess {
 	return tables
 }
 
-// Scope returns which jobs the grant may run and change, if it meets NeedJobs.
+// Scope returns which jobs the grant may run and change, if it meets NeedJobs. A job in the checkout pool goes before
+// any priority, so a team may use that pool only if its token names it.
 func (g Grant) Scope() job.Scope {
-	scope := job.Scope{Pools: named(g.Roles, poolPrefix)}
+	scope := job.Scope{Pools: g.NamedPools()}
 	if !g.has(RoleJobs) && !g.has(RoleAdmin) {
 		scope.Teams = named(g.Roles, teamPrefix)
 	}
+	if len(scope.Teams) > 0 && len(scope.Pools) == 0 {
+		scope.Pools = []string{cell.PoolBatch}
+	}
 	return scope
 }
+
+// NamedPools returns the pools that the grant's roles name.
+func (g Grant) NamedPools() []string { return named(g.Roles, poolPrefix) }
 
 // MayRead reports whether the grant may read a table.
 func (g Grant) MayRead(table string) bool { return g.Tables().MayRead(table) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // Secrets travel in the keyring, encrypted. Their key is derived from the authority's, which only signers have. Other
 // nodes keep it in memory, and get it from any node that has it. So tasks start while the directory is down.
 
-// Every node stores and compares the whole keyring. The count includes secrets that have been deleted.
+// Every node stores and compares the whole keyring.
 const (
 	maxSecrets     = 2000
 	maxSecretBytes = 4 << 20
@@ -85,6 +86,9 @@ func (w *Manager) Secret(ctx context.Context, name, jobName string, by job.Deleg
 	if err := secret.CheckGrant(jobName, by); err != nil {
 		return nil, err
 	}
+	if !w.ring.upholds(access.Basis{Token: by.TokenHash}) {
+		return nil, fmt.Errorf("the secret %s is withheld, because the token %s that submitted the job was revoked or has expired", name, by.Submitter)
+	}
 	key, err := w.findSecretsKey(ctx)
 	if err != nil {
 		return nil, err
@@ -115,15 +119,24 @@ func (w *Manager) putSecret(ctx context.Context, req adminapi.SecretRequest) (ad
 			s.Jobs, s.Submitters = req.Jobs, req.Submitters
 		}
 		s.Seal(key, req.Value.Bytes)
-		all, size := w.ring.get().Merge(access.Keyring{Secrets: []access.Secret{*s}}).Secrets, 0
-		for _, other := range all {
-			size += len(other.Sealed)
-		}
-		if len(all) > maxSecrets || size > maxSecretBytes {
-			return adminapi.Errorf(adminapi.Refused, "too_many_secrets", "a fleet has at most %d names of secrets, and %d bytes of them", maxSecrets, maxSecretBytes)
-		}
-		return nil
+		return checkRoomFor(*s, w.ring.get().Keyring)
 	})
+}
+
+// checkRoomFor refuses only what adds to a total, since puts on both sides of a cut can take either past its limit.
+func checkRoomFor(s access.Secret, ring access.Keyring) error {
+	count, size := 0, 0
+	for _, other := range ring.Secrets {
+		if other.Exists() {
+			count, size = count+1, size+len(other.Sealed)
+		}
+	}
+	old := ring.Secret(s.Name)
+	if growth := len(s.Sealed) - len(old.Sealed); !old.Exists() && count >= maxSecrets || growth > 0 && size+growth > maxSecretBytes {
+		return adminapi.Errorf(adminapi.Refused, "too_many_secrets", "a fleet has at most %d secrets, and %d bytes of them", maxSecrets, maxSecretBytes).
+			Advise("Delete some that are no longer used.")
+	}
+	return nil
 }
 
 func (w *Manager) deleteSecret(ctx context.Context, req adminapi.SecretName) (adminapi.SecretChange, error) {

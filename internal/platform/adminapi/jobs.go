@@ -226,10 +226,10 @@ func (s *JobStatus) RestrictTo(callers job.TableAccess) {
 		return
 	}
 	s.Restricted = true
-	s.Spec.Command = nil
-	s.Spec.Env = nil
-	s.Spec.Files = nil
-	s.Spec.Image = ""
+	t := s.Spec.Template // Only these fields are kept, so that a new one is hidden until somebody decides otherwise.
+	s.Spec.Template = job.Template{
+		ImageLogin: t.ImageLogin, Secrets: t.Secrets, CPU: t.CPU, Memory: t.Memory, Ports: t.Ports, Health: t.Health, Tables: t.Tables, Delegation: t.Delegation,
+	}
 	s.Reason = withoutQuotes(s.Reason)
 	s.RolledBack = withoutQuotes(s.RolledBack)
 	s.Tasks = slices.Clone(s.Tasks)

@@ -27,10 +27,11 @@ func delegate(submitter access.Grant, asked *job.TableAccess) (job.Delegation, e
 }
 
 // confine keeps a job within its submitter's teams and pools. A token of one team need not name it.
-func confine(spec *job.Spec, scope job.Scope) error {
+func confine(spec *job.Spec, submitter access.Grant) error {
+	scope := submitter.Scope()
 	if spec.Team == "" && len(scope.Teams) == 1 {
 		spec.Team = scope.Teams[0]
 	}
-	spec.Delegation.Team, spec.Delegation.OwnPool = spec.Team, spec.Preemptible && len(scope.Pools) == 1
+	spec.Delegation.Team, spec.Delegation.OwnPool = spec.Team, spec.Preemptible && len(submitter.NamedPools()) == 1
 	return adminapi.Forbid(scope.Check(spec))
 }

@@ -90,7 +90,10 @@ func (d *Server) submitJob(ctx context.Context, s submission) (_ adminapi.Accept
 	req.Spec.Delegation, err = delegate(submitter, req.Spec.Tables)
 	req.Spec.Delegation.Admin = req.Spec.UsesSecrets() && submitter.May(adminapi.NeedAdmin)
 	if err == nil {
-		err = confine(&req.Spec, submitter.Scope())
+		err = confine(&req.Spec, submitter)
+	}
+	if err == nil {
+		err = d.authorizeSpelling(ctx, req.Spec, submitter)
 	}
 	if err == nil && req.Spec.Image != "" {
 		req.Spec.Image, err = d.cfg.PinImage(ctx, req.Spec)

@@ -34,6 +34,8 @@ type conn struct {
 	txn     transaction
 	leaving bool
 
+	obeying sync.Mutex // Held while the login may be used or changed.
+
 	// Of the command being read: the bytes that it has been charged, and why it was not kept.
 	held    int
 	skipped resp.Reply
@@ -75,9 +77,11 @@ func newConn(d *Listener, socket net.Conn, in *bufio.Reader, arrivals *Arrivals,
 func (c *conn) serve() {
 	c.socket.SetReadDeadline(time.Now().Add(LoginTimeout))
 	defer context.AfterFunc(c.listener.open, c.stopReading)()
+	c.obeying.Lock()
 	if reply := c.logIn(defaultTable, ""); c.leaving { // A fleet may need no token.
 		c.reply(reply)
 	}
+	c.obeying.Unlock()
 
 	var sender sync.WaitGroup
 	sender.Go(func() { c.out.send(c.socket, c.arrivals, c.listener.cfg.Timeout) })
@@ -94,7 +98,9 @@ func (c *conn) serve() {
 	}
 	c.out.close()
 	sender.Wait()
+	c.obeying.Lock()
 	c.logOut()
+	c.obeying.Unlock()
 	c.account.charge(-c.held - c.txn.held)
 	c.account.close()
 	if c.login != nil {
@@ -228,6 +234,15 @@ func (c *conn) next() time.Time {
 }
 
 func (c *conn) obey(name string, args []string) {
+	c.obeying.Lock()
+	defer c.obeying.Unlock()
+	if c.login != nil {
+		if err := c.borrowClient(c.login, c.login.table.Name()); err != nil {
+			c.reply(resp.Errorf("REFUSED %v", err))
+			c.leaving = true // The command may be one on which the meaning of later ones depends.
+			return
+		}
+	}
 	if name == "HELLO" || name == "CLIENT" {
 		c.pipeline.isLibrary = true
 	}

@@ -29,7 +29,48 @@ type login struct {
 	table             *client.Table
 	task              bool
 	mayRead, mayWrite bool
-	end               func()
+	token             string
+	unwatch           func()
+
+	// A node has clients for only so many tokens, so an idle connection gives its own back. The connection's obeying guards these.
+	release func() // Nil while it has given the client back.
+	used    bool   // Since idle last fired.
+	idle    *time.Timer
+}
+
+// idleAfter is the least time for which a connection keeps a client that it does not use.
+const idleAfter = time.Second
+
+// borrowClient gives a login its client, unless it has one. The caller must hold obeying.
+func (c *conn) borrowClient(l *login, table string) error {
+	if l.used = true; l.release != nil {
+		return nil
+	}
+	store, release, err := c.listener.cfg.ClientFor(l.token)
+	if err != nil {
+		return err
+	}
+	l.client, l.table, l.release = store, store.Table(table), release
+	l.idle = time.AfterFunc(idleAfter, func() {
+		c.obeying.Lock()
+		defer c.obeying.Unlock()
+		if l.release != nil && (l.used || !c.out.isIdle()) {
+			l.used = false
+			l.idle.Reset(idleAfter)
+		} else {
+			l.returnClient()
+		}
+	})
+	return nil
+}
+
+// returnClient is for a login that has no command running.
+func (l *login) returnClient() {
+	if l.release != nil {
+		l.idle.Stop()
+		l.release()
+		l.release = nil
+	}
 }
 
 // A need is what a command asks of its connection.
@@ -61,23 +102,19 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		c.leaving = true
 		return resp.Errorf("ERR max number of clients reached") // Clients know these words.
 	}
-	store, release, err := c.listener.cfg.ClientFor(token)
-	if err != nil {
+	next := &login{token: token, task: grant.Task != nil, mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table)}
+	if err := c.borrowClient(next, table); err != nil {
 		c.abandonLogin()
 		return resp.Errorf("REFUSED %v", err)
 	}
 	c.logOut()
-	unwatch := c.listener.cfg.Gate.Watch(grant, func() {
+	next.unwatch = c.listener.cfg.Gate.Watch(grant, func() {
 		c.socket.Close()
 		if grant.Task == nil { // Its batch would be retried while other tokens wait in its lane.
 			go c.listener.cfg.CloseClient(token)
 		}
 	})
-	c.login = &login{
-		client: store, table: store.Table(table), task: grant.Task != nil,
-		mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table),
-		end: func() { unwatch(); release() },
-	}
+	c.login = next
 	c.arrivals.widen()
 	c.account.trust(grant.Caller())
 	if c.socket.SetReadDeadline(time.Time{}); c.listener.open.Err() != nil {
@@ -99,7 +136,8 @@ func (c *conn) logOut() {
 		return
 	}
 	c.out.awaitIdle()
-	c.login.end()
+	c.login.unwatch()
+	c.login.returnClient()
 	c.txn.blind = c.txn.blind || len(c.txn.watches) > 0 // They may be another table's.
 }
 

@@ -117,6 +117,13 @@ func (o *outbox) awaitIdle() {
 	}
 }
 
+// isIdle reports whether awaitIdle would return at once.
+func (o *outbox) isIdle() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.running == 0
+}
+
 // waitsForStore reports whether the next reply to be sent is that of a command which is still at the store.
 func (o *outbox) waitsForStore() bool {
 	o.mu.Lock()

@@ -75,6 +75,7 @@ type rig struct {
 	revoke   func() // It revokes the token "admin".
 
 	ownClients map[string]*client.Client // By token. The other tokens share one.
+	lent       atomic.Int32              // The clients that logins hold.
 
 	// wrongClock, unless it is zero, says that the listener has no cell time, and by how much its own clock is ahead.
 	wrongClock atomic.Int64
@@ -114,7 +115,8 @@ func (r *rig) listen(t testing.TB, timeout time.Duration, cell client.Config) {
 			}
 		},
 		ClientFor: func(token string) (*client.Client, func(), error) {
-			return cmp.Or(r.ownClients[token], store), func() {}, nil
+			r.lent.Add(1)
+			return cmp.Or(r.ownClients[token], store), func() { r.lent.Add(-1) }, nil
 		},
 		Now:         func() time.Time { return time.Now().Add(time.Duration(r.wrongClock.Load())) },
 		HasCellTime: func() bool { return r.wrongClock.Load() == 0 },
@@ -135,8 +137,8 @@ func (r *rig) listen(t testing.TB, timeout time.Duration, cell client.Config) {
 	t.Cleanup(func() {
 		listener.Close()
 		store.Close()
-		if conns.Wait(); r.Held() != 0 || r.Waiting() != 0 {
-			t.Errorf("with no connections, the listener holds %d bytes and %d units", r.Held(), r.Waiting())
+		if conns.Wait(); r.Held() != 0 || r.Waiting() != 0 || r.lent.Load() != 0 {
+			t.Errorf("with no connections, the listener holds %d bytes, %d units and %d clients", r.Held(), r.Waiting(), r.lent.Load())
 		}
 	})
 }

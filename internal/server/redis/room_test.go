@@ -109,3 +109,12 @@ func TestTheCommandsBehindARefusedAUTHDoNotReachTheOldTable(t *testing.T) {
 	empty()
 	r.connect(t).expect("GET "+key, "nil")
 }
+
+func TestAnIdleConnectionGivesItsClientBack(t *testing.T) {
+	r := newRig(t, patience)
+	c := r.connect(t)
+	c.expect("MULTI", "+OK")
+	c.expect("SET idle-connection 1", "+QUEUED")
+	eventually(t, "the client is given back", func() bool { return r.lent.Load() == 0 })
+	c.expect("EXEC", "[+OK]")
+}

@@ -7,7 +7,7 @@ import (
 
 // Kin are the jobs that DNS relates to one name, since it ignores case and takes each dot for a level.
 type Kin struct {
-	Spellings []string `json:"spellings,omitempty"` // The jobs whose names are that one but for case.
+	Spellings []string `json:"spellings,omitempty"` // The jobs with ports whose names are that one but for case.
 	HasBelow  bool     `json:"has_below,omitempty"` // Some job's name ends with a dot and that one.
 }
 
@@ -16,7 +16,7 @@ func (b *Board) KinOf(name string) (kin Kin) {
 	for other := range b.parts {
 		switch above, ok := strings.CutSuffix(strings.ToLower(other), name); {
 		case !ok || len(b.partsOf(other)) == 0:
-		case above == "":
+		case above == "" && slices.ContainsFunc(b.partsOf(other), (*part).hasPorts):
 			kin.Spellings = append(kin.Spellings, other)
 		case strings.HasSuffix(above, "."):
 			kin.HasBelow = true
@@ -24,4 +24,8 @@ func (b *Board) KinOf(name string) (kin Kin) {
 	}
 	slices.Sort(kin.Spellings)
 	return kin
+}
+
+func (p *part) hasPorts() bool {
+	return slices.ContainsFunc(p.versions, func(v version) bool { return len(v.Ports) > 0 })
 }

@@ -61,9 +61,9 @@ func (d *Shard) RollBack(name, by string, callers job.TableAccess, isValid func(
 	case len(p.Older) >= maxStages:
 		return tooManyUpdates(name)
 	}
-	j, template := p.Job, *last
-	j.RolledBackBy, template.Delegation.Team = cmp.Or(by, "an operator"), j.Spec.Team
-	p.goBack(j, template)
+	j := p.Job
+	j.RolledBackBy = cmp.Or(by, "an operator")
+	p.goBack(j, *last)
 	return nil
 }
 
@@ -71,6 +71,7 @@ func (d *Shard) RollBack(name, by string, callers job.TableAccess, isValid func(
 func (p *part) goBack(j Job, template job.Template) {
 	before, spec := p.Job, j.Spec
 	spec.Template = template
+	spec.Delegation.Team = spec.Team // The job stays with its present team, and so does its output.
 	j.beginUpdate(spec, false)
 	p.Fallback = nil
 	p.revise(j)

@@ -19,6 +19,7 @@ func failEarly(t *testing.T, updater string) *part {
 		tasks = append(tasks, adminapi.TaskStatus{Index: i, Version: p.versions[0].digest, Runs: 1, Healthy: i < 2, HealthyFor: 60_000})
 	}
 	req.Spec.Command, req.Spec.Delegation.TokenHash = job.Command{"v2"}, updater
+	req.Spec.Team, req.Spec.Delegation.Team = "second", "second"
 	r.shard.Submit(req)
 	if r.shard.Roll("shop", tasks); p.Updated != 0 || len(p.Early) != 1 {
 		t.Fatalf("the update has reached the tasks below %d, and %v", p.Updated, p.Early)
@@ -41,5 +42,11 @@ func TestATaskThatWasReplacedBeforeItsTurnRollsAnUpdateBack(t *testing.T) {
 func TestNoRollbackGivesAServiceBackToAnotherToken(t *testing.T) {
 	if p := failEarly(t, "second"); p.RolledBack != "" || p.Spec.Delegation.TokenHash != "second" {
 		t.Errorf("the service is the token %s's, and the rollback is %q", p.Spec.Delegation.TokenHash, p.RolledBack)
+	}
+}
+
+func TestARollbackLeavesTheOutputToTheJobsPresentTeam(t *testing.T) {
+	if spec := failEarly(t, "first").Spec; spec.Command[0] == "v2" || spec.Delegation.Team != spec.Team {
+		t.Errorf("the job is team %q's, and team %q may read the output of %v", spec.Team, spec.Delegation.Team, spec.Command)
 	}
 }

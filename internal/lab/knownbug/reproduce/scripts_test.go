@@ -30,14 +30,7 @@ var scripts = []script{
 	{command: "tasks-13-change-during-a-surge-stops-every-healthy-task.py", needs: "/usr/bin/python3", bug: knownbug.Bug{ID: "tasks-13", Symptom: verdict, Soak: true}},
 
 	// Security.
-	{command: "tasks-6-revoked-tokens-job-gets-the-new-secret.py", bug: knownbug.Bug{ID: "tasks-6", Symptom: verdict, Soak: true}},
 	{command: "known-50-revoked-admin-token-revives.py", bug: knownbug.Bug{ID: "known-50", Symptom: verdict, Soak: true}},
-	{command: "known-55-teams-token-may-use-the-checkout-pool.py", bug: knownbug.Bug{ID: "known-55", Symptom: verdict, Soak: true}},
-	{command: "tasks-7-status-shows-an-images-arguments.py", needs: "crun", bug: knownbug.Bug{ID: "tasks-7", Symptom: verdict, Soak: true}},
-	{command: "tasks-8-automatic-rollback-gives-the-output-to-the-old-team.py", bug: knownbug.Bug{ID: "tasks-8", Symptom: verdict, Soak: true}},
-	{command: "tasks-19-another-team-takes-a-services-dns-name.py", needs: "ss", bug: knownbug.Bug{ID: "tasks-19", Symptom: verdict, Soak: true}},
-	{command: "api-11-idle-redis-clients-shut-other-tokens-out.py", bug: knownbug.Bug{ID: "api-11", Symptom: verdict, Soak: true}},
-	{command: "review-7204-deleted-secrets-block-every-put-for-good.py", bug: knownbug.Bug{ID: "review-7204", Symptom: verdict, Soak: true}},
 
 	// Crashes, hangs and outages.
 	{command: "surge-2-a-kill-beside-a-lossy-link-stalls-for-seconds.py", needs: "nft setpriv", load: "shoppers", bug: knownbug.Bug{ID: "surge-2", Symptom: verdict, Soak: true}},
