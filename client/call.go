@@ -193,6 +193,8 @@ func (done *completion) failure() *Error {
 		err.RetryAfter = minBackoff
 		if c.backoff != nil {
 			err.RetryAfter = max(c.backoff.retryAfter, minBackoff)
+		} else if c.latest.conn == nil {
+			err.ClientLimit = LimitThrottle // It never left its line.
 		}
 	}
 	if err.Outcome == ErrUnknown {

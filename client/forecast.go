@@ -9,14 +9,18 @@ const (
 	// paceInterval is the shortest time over which a pace is measured.
 	paceInterval = 100 * time.Millisecond
 
+	// A pace falls by one part in so many at each measurement. It thus remembers about as far back as its calls can wait.
+	interactivePaceMemory = 8
+	bulkPaceMemory        = 64
+
 	// A forecast reaches only so many times as far ahead as its calls have been behind. A moment's trouble thus refuses no
 	// call, and a call with more time waits out a longer one.
 	forecastReach = 6
 )
 
 // nextPace takes a measurement into a pace. That rises at once and falls slowly, so a hiccup hardly shows.
-func nextPace(perSecond int64, answers int, took time.Duration) int64 {
-	return max(int64(float64(answers)/took.Seconds()), perSecond*7/8)
+func nextPace(perSecond int64, answers int, took time.Duration, memory int64) int64 {
+	return max(int64(float64(answers)/took.Seconds()), perSecond*(memory-1)/memory)
 }
 
 // clears reports whether so many calls would be answered within some time.
@@ -66,9 +70,9 @@ func (f *forecast) caughtUp() {
 }
 
 // publish must follow a whole frame of answers.
-func (f *forecast) publish(created time.Time) {
+func (f *forecast) publish(memory int64, created time.Time) {
 	if took := f.heardAt.Sub(f.measuredAt); took >= paceInterval {
-		f.perSecond.Store(nextPace(f.perSecond.Load(), f.answers, took))
+		f.perSecond.Store(nextPace(f.perSecond.Load(), f.answers, took, memory))
 		f.behindSince.Store(max(int64(f.began.Sub(created)), 1))
 		f.measuredAt, f.answers = f.heardAt, 0
 		if f.overflowed.Swap(false) {

@@ -32,8 +32,8 @@ const (
 	// once the line has been behind for as long as a call may take, and the call would need all of that time.
 	smallBulkLoad = 10_000
 
-	// A line that stays full serves no more calls for being long. So the wait that it allows shrinks by half of the time for
-	// which it has been refusing, down to shortWait, which still keeps the leader busy.
+	// A line that stays full serves no more calls for being long. So the wait that it allows an interactive call shrinks by
+	// half of the time for which it has been refusing, down to shortWait, which still keeps the leader busy.
 	shortWait = 40 * time.Millisecond
 
 	// An answer is late if it takes this much longer than the cell's usual round trip. That is five times the delay at
@@ -63,13 +63,8 @@ type admission struct {
 func (q *rangeQueue) refusal(position keyspace.Position, left time.Duration, now time.Time) *reason {
 	a, r := &q.admission, q.router
 	w, interactive, age := a.window.Load(), left <= interactiveTimeout, now.Sub(r.created)
-	if w != nil {
-		l := w.lineFor(interactive)
-		within := (left - time.Duration(w.attemptTime.Load())) / 2
-		within = max(within-time.Duration(l.forecast.fullFor.Load())/2, min(within, shortWait))
-		if w.isTooLong(l, w.ahead(l, position, now)+a.ahead.Load(), within, left, age) {
-			return &reasonOverloaded
-		}
+	if w != nil && w.isTooLong(w.ahead(w.lineFor(interactive), position, now)+a.ahead.Load(), left, age) {
+		return &reasonOverloaded
 	}
 	if q.kind.finishes() {
 		return nil // The limits below are shared with the new carts, which must give way.
@@ -86,28 +81,31 @@ func (q *rangeQueue) refusal(position keyspace.Position, left time.Duration, now
 	return nil
 }
 
-// isTooLong reports whether the calls ahead of one in a line would keep it from a place for longer than within.
-func (w *window) isTooLong(l *line, ahead int64, within, left, age time.Duration) bool {
-	evidence := left / forecastReach
-	if l == &w.bulk && ahead < smallBulkLoad {
+// isTooLong reports whether so many calls in line would keep a new one from a place for too long.
+func (w *window) isTooLong(ahead int64, left, age time.Duration) bool {
+	f := &w.lineFor(left <= interactiveTimeout).forecast
+	within, evidence := (left-time.Duration(w.attemptTime.Load()))/2, left/forecastReach
+	if left <= interactiveTimeout {
+		within = max(within-time.Duration(f.fullFor.Load())/2, min(within, shortWait))
+	} else if ahead < smallBulkLoad {
 		within, evidence = left, left
 	}
-	return ahead >= minLimit && l.forecast.exceeds(ahead, within, evidence, age)
+	return ahead >= minLimit && f.exceeds(ahead, within, evidence, age)
 }
 
-// trimLines refuses the calls that joined a line before its pace was known, and that would only wait there for their deadlines.
-func (q *rangeQueue) trimLines(w *window, now time.Time, done *completions) {
+// trimLine refuses the interactive calls that joined their line before its pace was known, and that would only wait
+// there for their deadlines. Bulk calls have time for the pace to change.
+func (q *rangeQueue) trimLine(w *window, now time.Time, done *completions) {
 	w.trimmedAt = now
-	for _, l := range w.lines() {
-		for b := range l.buckets {
-			for c := l.buckets[b].back; c != nil && !c.attempts.inDoubt(); c = l.buckets[b].back {
-				left := c.deadline.Sub(now)
-				within := (left - time.Duration(w.attemptTime.Load())) * 2 / 3 // More than a new call is allowed, since paces vary.
-				if !w.isTooLong(l, l.ahead(c.position), within, left, now.Sub(q.router.created)) {
-					break
-				}
-				q.fail(c, reasonOverloaded, done)
+	l := &w.interactive
+	for b := range l.buckets {
+		for c := l.buckets[b].back; c != nil && !c.attempts.inDoubt(); c = l.buckets[b].back {
+			left, ahead := c.deadline.Sub(now), l.ahead(c.position)
+			within := (left - time.Duration(w.attemptTime.Load())) * 2 / 3 // More than a new call is allowed, since paces vary.
+			if ahead < minLimit || !l.forecast.exceeds(ahead, within, left/forecastReach, now.Sub(q.router.created)) {
+				break
 			}
+			q.fail(c, reasonOverloaded, done)
 		}
 	}
 }
@@ -208,7 +206,7 @@ func (q *rangeQueue) retryDueCalls(now time.Time, done *completions) {
 	}
 	if w := q.admission.window.Load(); w != nil {
 		if w.rest(now); now.Sub(w.trimmedAt) >= paceInterval {
-			q.trimLines(w, now, done)
+			q.trimLine(w, now, done)
 		}
 	}
 }
@@ -226,7 +224,7 @@ func (q *rangeQueue) publishLoad(now time.Time) {
 			a.late.caughtUp()
 		}
 		a.ahead.Store(int64(q.active()))
-		a.late.publish(created)
+		a.late.publish(interactivePaceMemory, created)
 		return
 	}
 	a.ahead.Store(int64(q.unsent.len + q.resend.len))
@@ -235,6 +233,7 @@ func (q *rangeQueue) publishLoad(now time.Time) {
 		if l.len.Load() == 0 && q.backingOff.len+q.resend.len == 0 && !l.forecast.isFull() {
 			l.forecast.caughtUp()
 		}
-		l.forecast.publish(created)
 	}
+	w.interactive.forecast.publish(interactivePaceMemory, created)
+	w.bulk.forecast.publish(bulkPaceMemory, created)
 }

@@ -55,7 +55,7 @@ func (m *runQueueMonitor) answered(calls int, now time.Duration) {
 	m.answers.Add(int64(calls))
 	at := m.measuredAt.Load()
 	if took := now - time.Duration(at); took >= paceInterval && m.measuredAt.CompareAndSwap(at, int64(now)) {
-		m.perSecond.Store(nextPace(m.perSecond.Load(), int(m.answers.Swap(0)), took))
+		m.perSecond.Store(nextPace(m.perSecond.Load(), int(m.answers.Swap(0)), took, interactivePaceMemory))
 	}
 }
 

@@ -109,3 +109,15 @@ func TestTheBacklogOfALeaderChangeFailsNoCallOfTheNodesOtherRanges(t *testing.T)
 		want(t, "calls that failed", failures(t, offerKey(t, table, rightKey, 40, 150*time.Millisecond)), 0)
 	})
 }
+
+// On separate machines, a node that is short of a core serves little for a second or two, and then catches up.
+func TestADipInThePaceFailsNoBulkCall(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		hot := keyIn(0, half/8)
+		table := f.table(Config{Timeout: 10 * time.Second}, "east/1")
+		for at, perMs := range map[time.Duration]int{0: 10, 2 * time.Second: 1, 4 * time.Second: 100} {
+			time.AfterFunc(at, func() { f.limitKey(hot, perMs, 20*time.Millisecond) })
+		}
+		want(t, "calls that failed", failures(t, offerKey(t, table, hot, 11, 5*time.Second)), 0)
+	})
+}
