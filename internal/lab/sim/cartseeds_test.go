@@ -89,6 +89,7 @@ type cartSale struct {
 	scheduler *actor.Scheduler
 	wakeAt    time.Duration
 	durable   bool
+	wandering float64 // Added to the share of carts that begin in any cell's shard.
 
 	durableCells []string            // Their shards were durable before the faults.
 	hadKeeper    map[fleet.Copy]bool // By home.
@@ -226,7 +227,7 @@ func (c *cartCaller) run() {
 func (c *cartCaller) newCart(d inventory.Driver) *soldCart {
 	cells := c.layout().Cells
 	id := inventory.CartID{Cell: c.site.name, Born: d.Wall(), Random: uint64(len(c.carts))}
-	if c.chance(0.1) || !slices.Contains(cells, id.Cell) {
+	if c.chance(0.1+c.wandering) || !slices.Contains(cells, id.Cell) {
 		id.Cell = pick(c.dice, cells...)
 	}
 	cart := &soldCart{id: id, began: c.now}

@@ -197,11 +197,15 @@ func (g *globe) newSite(name, region string) *site {
 }
 
 func (g *globe) addCell() *site {
-	region := regions[len(g.cells)%len(regions)]
-	s := g.newSite(fmt.Sprint(region, "-", len(g.cells)/len(regions)+1), region)
+	s := g.newSite(nameOfCell(len(g.cells)), regions[len(g.cells)%len(regions)])
 	g.cells = append(g.cells, s)
 	s.launch()
 	return s
+}
+
+// nameOfCell returns the name of the cell that is added after so many others.
+func nameOfCell(earlier int) string {
+	return fmt.Sprint(regions[earlier%len(regions)], "-", earlier/len(regions)+1)
 }
 
 // sites returns the cells, and the directory's.

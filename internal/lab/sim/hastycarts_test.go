@@ -50,15 +50,22 @@ func (o *hastyOperator) sellCarts() hastyPart {
 	if !o.chance(0.25) && o.seed%10 != 0 { // Those seeds begin with a failover that drops orders.
 		return hastyPart{}
 	}
-	durable := o.chance(0.5)
-	o.insist(directory.MethodCreateInventory, adminapi.InventorySpec{Name: shopName, Shards: 1, Keep: adminapi.MillisOf(time.Hour), WaitRemote: durable})
+	return o.openShop(adminapi.InventorySpec{Shards: 1, WaitRemote: o.chance(0.5)}).part()
+}
+
+func (o *hastyOperator) openShop(spec adminapi.InventorySpec) *hastySale {
+	spec.Name, spec.Keep = shopName, adminapi.MillisOf(time.Hour)
+	o.insist(directory.MethodCreateInventory, spec)
 	o.settle()
 	s := &hastySale{
-		cartSale: &cartSale{globe: o.globe, durable: durable, scheduler: o.scheduler, lossAccepted: map[inventory.Shard]bool{}},
+		cartSale: &cartSale{globe: o.globe, scheduler: o.scheduler, lossAccepted: map[inventory.Shard]bool{}},
 		operator: o, acceptedAt: map[inventory.Shard]time.Duration{},
 	}
+	if s.layout().Restored {
+		s.await("the end of the restore", func() error { return s.repairFrom(s.cells[0], false, patience) })
+	}
 	s.inTask(s.stockItems)
-	if durable {
+	if s.durable = s.layout().Durable; s.durable {
 		s.inTask(s.makeShardsDurable)
 	}
 	learned := o.learned
@@ -67,6 +74,10 @@ func (o *hastyOperator) sellCarts() hastyPart {
 		learned(span)
 	}
 	s.selling = s.start(s.sell)
+	return s
+}
+
+func (s *hastySale) part() hastyPart {
 	return hastyPart{steps: []func(*site){s.acceptLoss, s.tryRepair}, recover: s.openShards, check: s.check}
 }
 
@@ -191,7 +202,8 @@ func (s *hastySale) tryRepair(in *site) {
 // isClosed keeps the operator from accepting a loss that no shard has reported, which would excuse one that opened unasked.
 func (s *hastySale) isClosed(shard inventory.Shard) (closed bool) {
 	s.inTask(func(t *actor.Task) {
-		c := s.newCaller(t, s.site(shard.Cell))
+		own := slices.IndexFunc(s.cells, func(in *site) bool { return in.name == shard.Cell }) // A restored shard may have no cell.
+		c := s.newCaller(t, s.cells[max(0, own)])
 		closed = inventory.CodeOf(c.inv.CheckOpen(c.driver(t, time.Second), shard)) == inventory.ShardClosed
 	})
 	return closed

@@ -40,7 +40,7 @@ func runHastyWithKeepers(seed uint64, trace io.Writer) Outcome {
 	settings.cells = pick(w.dice, 2, 3, 3, 3, 3, 4)
 	settings.farDelay = pick(w.dice, 2*ms, 40*ms)
 	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
-	return playHasty(w, seed, settings, (*hastyOperator).keepLogs)
+	return playHasty(w, seed, settings, append(slices.Clip(hastyParts), (*hastyOperator).keepLogs)...)
 }
 
 type hastyLogs struct {

@@ -84,16 +84,16 @@ func runHastyOperator(seed uint64, trace io.Writer) Outcome {
 	settings.cells = pick(w.dice, 2, 3)
 	settings.farDelay = pick(w.dice, 2*ms, 40*ms)
 	settings.backlog = pick[uint64](w.dice, shortBacklog, 64<<20)
-	return playHasty(w, seed, settings)
+	return playHasty(w, seed, settings, hastyParts...)
 }
 
-func playHasty(w *world, seed uint64, settings fleetSettings, moreParts ...func(*hastyOperator) hastyPart) Outcome {
+func playHasty(w *world, seed uint64, settings fleetSettings, parts ...func(*hastyOperator) hastyPart) Outcome {
 	settings.padding = 1000
 	return playFleet(w, settings, func(g *globe) {
 		o := &hastyOperator{receipts: newReceipts(g), snapshots: map[*site][]cellSnapshot{}, seed: seed, scheduler: actor.NewScheduler(nil)}
 		defer o.scheduler.Close()
 		o.limitTurnsByRate()
-		for _, begin := range slices.Concat(hastyParts, moreParts) {
+		for _, begin := range parts {
 			o.parts = append(o.parts, begin(o))
 		}
 		o.keepShopping(pick(g.dice, 100*ms, 500*ms))

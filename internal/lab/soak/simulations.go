@@ -48,6 +48,7 @@ var simulations = []simulation{
 	{"restore-simulation", "TestRestoreSeeds", 3},
 	{"hasty-operator-simulation", "TestHastyOperatorSeeds", 5},
 	{"hasty-keeper-simulation", "TestHastyKeeperSeeds", 3},
+	{"hasty-growth-simulation", "TestHastyGrowthSeeds", 2},
 	{"recovery-simulation", "TestRecoverySeeds", 4},
 	{"reunion-simulation", "TestReunionSeeds", 10},
 	{"former-voter-simulation", "TestOldFormerVoterSeeds", 10},
