@@ -37,7 +37,7 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} has dead nodes. Start them, or drain and remove them."
       - alert: CellstoneProblem
-        expr: max by (cell, code) (cellstone_problem{code=~"certificate_expired|clock_offset|joining|keeper_full|missed_split|no_keeper|no_spare_domain|no_standby|node_restarting|node_sick|node_stuck|policy_holds_back|policy_suspended|renewal_overdue|repair_held|shard_closed|time_in_doubt|unconfirmed|unsalvaged|waiting_for_peers"})
+        expr: max by (cell, code) (cellstone_problem{code=~"certificate_expired|clock_offset|joining|keeper_full|missed_split|no_keeper|no_spare_domain|no_standby|node_restarting|node_sick|node_stuck|policy_holds_back|policy_suspended|renewal_overdue|repair_held|shard_closed|time_in_doubt|unconfirmed|uncounted|unsalvaged|waiting_for_peers"})
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -194,6 +194,10 @@ func (s *cartSale) awaitOpenShards() {
 			return nil
 		})
 	}
+	if s.isUncounted() {
+		s.must(slices.ContainsFunc(s.cells, func(c *site) bool { return s.chronicle.MayLoseAnything(c.name) }), "P24: nobody has accepted an unknown loss, and items wait for a repair")
+		inRepair = true
+	}
 	if inRepair {
 		s.await("the end of a repair", func() (err error) {
 			s.inTask(func(t *actor.Task) { err = s.repairWithoutLoss(t, patience) })
@@ -219,9 +223,26 @@ func (s *cartSale) forgetIrreplaceableStandbys() {
 	}
 }
 
-// lacksProof reports whether a shard's cold home may have been adopted, and its old standby can never vouch for it.
+// lacksProof reports whether a shard's cold home may have been adopted, and its old standby can never vouch for it. So it is with
+// one whose dropped writes are given up after a failover that accepted an unknown loss.
 func (s *cartSale) lacksProof(shard fleet.PlacedShard) bool {
-	return len(s.destroyedCells()) > 0 || slices.ContainsFunc(shard.Span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.ByAdoption && r.Unchecked == 0 })
+	return len(s.destroyedCells()) > 0 || slices.ContainsFunc(shard.Span.RetiredCopies, func(r fleet.RetiredCopy) bool {
+		return r.ByAdoption && r.Unchecked == 0 || s.lossAccepted[shard.Shard] && r.Left() == fleet.LeftPrefix && s.chronicle.MayLoseAnything(r.Cell)
+	})
+}
+
+func (g *globe) isUncounted() bool {
+	return slices.ContainsFunc(g.chronicle.Map.Spans, func(s fleet.Span) bool { return s.Uncounted != 0 })
+}
+
+// listOpenRows is listRows for a repair. Like a real scan, it first waits for the items to open.
+func (g *globe) listOpenRows(d inventory.Driver) inventory.Lister {
+	return func(table inventory.Table) iter.Seq2[kv.Item, error] {
+		for table == inventory.Items && g.isUncounted() && d.Remaining() > 0 {
+			d.Wait(nil, 100*ms)
+		}
+		return g.listRows(table)
+	}
 }
 
 // repair must find nothing wrong, because no disk of these runs goes back.
@@ -231,7 +252,8 @@ func (s *cartSale) repair(t *actor.Task) {
 	for _, shard := range s.layout().Shards() {
 		s.lossAccepted[shard] = s.lossAccepted[shard] || c.inv.CheckOpen(c.driver(t, patience), shard) != nil
 	}
-	if report, _ := c.inv.Repair(c.driver(t, patience), s.listRows, true); len(report.Imbalances) > 0 {
+	d := c.driver(t, patience)
+	if report, _ := c.inv.Repair(d, s.listOpenRows(d), true); len(report.Imbalances) > 0 {
 		s.failf("P24: a repair found %+v", report)
 	}
 }

@@ -46,6 +46,10 @@ func (c *cartCaller) scanRows(t *actor.Task, table inventory.Table) iter.Seq2[kv
 		}
 		for more := true; more; {
 			page := c.send(t, table, kv.Command{Ops: []kv.Op{scan}, Timeout: actor.Timeout})
+			for giveUp := t.Now() + 5*time.Second; page.Code == kv.NoLease && t.Now() < giveUp; { // As the client does.
+				t.Sleep(200 * ms)
+				page = c.send(t, table, kv.Command{Ops: []kv.Op{scan}, Timeout: actor.Timeout})
+			}
 			if page.Code != kv.OK {
 				yield(kv.Item{}, fmt.Errorf("a scan gave %v", page.Code))
 				return

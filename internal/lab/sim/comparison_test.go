@@ -159,7 +159,12 @@ func TestStoryAColdHomeIsAdoptedWheneverItsStandbyIsFailedOver(t *testing.T) {
 						l.must(l.watched().Epoch == old.Epoch && l.watched().Incoming != nil, "the scene is not set: %+v", l.watched())
 						strike()
 					}
-					l.must(l.answersWithin(7*time.Second, old.Home, kv.Op{Kind: kv.Get, Key: []byte(lateOrder)}), "the home is still closed")
+					giveUp := l.now + 7*time.Second
+					l.must(l.until(giveUp-l.now, func() bool { return l.watched().Epoch > old.Epoch }), "the home was not adopted unasked")
+					for !l.answersWithin(time.Second, old.Home, kv.Op{Kind: kv.Get, Key: []byte(lateOrder)}) {
+						l.must(l.now < giveUp, "the home is still closed")
+						l.adoptHomesThatWentBack() // Its other spans may have found a restore, and then hold the whole cell closed.
+					}
 					l.mustHaveAdopted(old)
 
 					standby.each((*machine).start)

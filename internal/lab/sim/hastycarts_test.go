@@ -239,7 +239,8 @@ func (s *hastySale) openShards() {
 	s.checkPromises()
 	for i := range s.chronicle.Map.Shards() {
 		status := s.askKeeperOf(func() fleet.PlacedShard { return s.chronicle.Map.Shards()[i] }, shardkeeper.MethodStatus)
-		if status.State != adminapi.ShardOpen {
+		if status.State != adminapi.ShardOpen || s.isUncounted() {
+			s.must(!s.isUncounted() || !s.lostNothing() || s.operator.tookRisk, "P24: no risk was taken, and items wait for a repair")
 			s.operator.step("the %v", status)
 			s.await("a repair", func() error { return s.repairFrom(s.cells[0], true, patience) })
 			s.note(cartRepaired, nil)

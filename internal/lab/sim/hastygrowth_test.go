@@ -20,7 +20,7 @@ import (
 const quickGrowthSeeds = 4
 
 const (
-	restoredCellAdded Happening = "cell added whose restored shard had been failed over"
+	restoredCellAdded Happening = "cell added after the loss of its restored shard's home"
 	lossInherited     Happening = "shard that began in a span which had been failed over"
 )
 
@@ -65,13 +65,12 @@ func (o *hastyOperator) growShop() hastyPart {
 }
 
 func (s growingSale) addAfterFailover(lost *site) {
-	s.operator.loseCutHome(lost)
-	awaitsCell := func(shard fleet.PlacedShard) bool {
-		return shard.Cell == nameOfCell(len(s.cells)) && shard.Span.LossEpoch != 0
-	}
-	if slices.ContainsFunc(s.chronicle.Map.Shards(), awaitsCell) {
+	awaitsCell := func(shard fleet.PlacedShard) bool { return shard.Cell == nameOfCell(len(s.cells)) }
+	if i := slices.IndexFunc(s.chronicle.Map.Shards(), awaitsCell); i >= 0 {
+		lost = s.site(s.chronicle.Map.Shards()[i].Span.Home.Cell)
 		s.note(restoredCellAdded, nil)
 	}
+	s.operator.loseCutHome(lost)
 	s.operator.startCell(nil)
 	s.wait(s.between(0, 15*time.Second))
 }

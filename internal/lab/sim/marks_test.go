@@ -289,3 +289,64 @@ func TestStoryAFalseWordThatAHomeWasNotRestoredIsRefused(t *testing.T) {
 		l.mustStayClosed(l.watched().Home)
 	})
 }
+
+// createIdleTableIn returns the home of a new table that has all its spans in one cell.
+func (l *orderLog) createIdleTableIn(s *site, name string, noStandby bool) fleet.Copy {
+	l.insist(directory.MethodCreateTable, adminapi.TableSpec{Name: name, Replicas: 3, Home: s.name, NoStandby: noStandby})
+	l.settle()
+	span, _ := l.chronicle.Map.SpanAt(name, keyspace.PositionOf([]byte(watchedOrder)))
+	l.mustRun(span.Home, "early", kv.Op{Kind: kv.Put})
+	l.wait(markTime)
+	return span.Home
+}
+
+// The later disks could be put back, and would erase what those spans had taken. See journal/8503.
+func TestStoryARestoredCellClosesTheSpansThatLackNothing(t *testing.T) {
+	for name, c := range map[string]struct{ before, after func(l *orderLog, home *site) }{
+		"its marks show the loss": {},
+		"only a standby shows it": {before: func(l *orderLog, _ *site) { l.holdMarksBack() }},
+		"its span manager dies":   {after: func(_ *orderLog, home *site) { m := home.cellLeader(); m.kill(); m.start() }},
+		"it restarts":             {after: func(_ *orderLog, home *site) { powerCycle(home) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+				alone, followed := l.createIdleTableIn(home, "alone", true), l.createIdleTableIn(home, "followed", false)
+				if l.victim = home; c.before != nil {
+					c.before(l, home)
+				}
+				goBack := home.prepareRestore()
+				l.placeAndWait("late")
+				l.wait(markTime)
+				goBack()
+				l.mustStayClosed(alone)
+				if c.after != nil {
+					c.after(l, home)
+					l.mustStayClosed(alone)
+				}
+				l.mustStayClosed(followed)
+				l.mustWaitFor(alone, fleet.CodeWentBack, "`cellstone cell adopt "+home.name+"`")
+
+				reply, err := ask[adminapi.Adopted](l.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+				l.must(err == nil && reply.Serving, "the adoption says %+v: %v", reply, err)
+				for _, idle := range []fleet.Copy{alone, followed} {
+					l.must(l.answersWithin(time.Second, idle, kv.Op{Kind: kv.Get, Key: []byte(watchedOrder)}), "%v is still closed", idle)
+				}
+			})
+		})
+	}
+}
+
+func TestStoryATrustClosesOnlyTheSpansThatLackWrites(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+		alone := l.createIdleTableIn(home, "alone", true)
+		l.victim = home
+		goBack := home.prepareTrust(l.rangeOf(l.watched().Home))
+		l.placeAndWait("late")
+		l.wait(markTime)
+		goBack()
+		l.wait(10 * time.Second)
+		l.mustStayClosed(l.watched().Home)
+		l.mustWaitFor(l.watched().Home, fleet.CodeWentBack)
+		l.mustRun(alone, "later", kv.Op{Kind: kv.Put})
+	})
+}

@@ -480,6 +480,6 @@ func TestStoryAShardIsNotReopenedUntilEveryFailoverHasItsCutOff(t *testing.T) {
 		sh.heal()
 		sh.adoptHomesThatWentBack()
 		sh.settle()
-		sh.gives("")(sh.inv.Repair(sh.driver(), sh.listRows, true))
+		sh.repair()
 	})
 }

@@ -15,7 +15,7 @@ func (s Span) Doubts(r RetiredCopy) bool {
 	}
 	for ended := r.Epoch + 1; ended < s.Epoch; ended++ {
 		i := slices.IndexFunc(s.RetiredCopies, func(later RetiredCopy) bool { return later.Failover != 0 && later.Epoch == ended })
-		if i < 0 && ended < s.LossEpoch || i >= 0 && s.RetiredCopies[i].NewHomeHadGap() {
+		if i < 0 && ended < s.LossEpoch || i >= 0 && s.RetiredCopies[i].Left() == LeftGap {
 			return true
 		}
 	}
@@ -41,10 +41,4 @@ func (s Span) LossBegan() kv.Version {
 		}
 	}
 	return 0
-}
-
-// NewHomeHadGap reports whether the promoted copy may lack writes of any age. It had a gap, or had gone back to before
-// its backfill.
-func (r RetiredCopy) NewHomeHadGap() bool {
-	return r.Uncertain || r.NewHome.Backfill && r.CutKnown && r.Cut == 0
 }

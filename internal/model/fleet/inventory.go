@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -123,30 +124,23 @@ func (s PlacedShard) AsConfirmed(settled Epoch) (_ PlacedShard, awaited []string
 // DroppedSince returns the copy with the writes that a shard has lost since a loss epoch. That is the one which the first
 // failover since then retired, for the shard was closed during any later ones. It returns nil if there has been no loss.
 //
-// It reports false unless every loss since then was a failover to a standby with no gap, or a lossless adoption; see UnreadSince.
-// Only such a loss leaves the shard with a prefix of its writes that includes all those on which a transfer has relied.
-func (s PlacedShard) DroppedSince(settled Epoch) (first *RetiredCopy, replayable bool) {
+// It also returns the least that any of those failovers has left. Any other loss counts as a gap, unless it was a lossless
+// adoption; see UnreadSince. A replay completes a prefix. Without one, only a whole copy has every write on which a transfer relied.
+func (s PlacedShard) DroppedSince(settled Epoch) (first *RetiredCopy, left Remainder) {
+	left = LeftWhole
 	for loss := max(settled, s.Inherited); loss < s.Span.LossEpoch; {
 		if i := slices.IndexFunc(s.Span.Lossless, func(a Adoption) bool { return a.PriorLoss == loss }); i >= 0 {
 			loss = s.Span.Lossless[i].Epoch
 			continue
 		}
 		i := slices.IndexFunc(s.Span.RetiredCopies, func(r RetiredCopy) bool { return r.Failover != 0 && r.PriorLoss == loss && r.Epoch >= loss })
-		if i < 0 || !s.Span.RetiredCopies[i].leftPrefix() {
-			return nil, false
+		if i < 0 || s.Span.RetiredCopies[i].Left() == LeftGap {
+			return nil, LeftGap
 		}
-		if first == nil {
-			first = &s.Span.RetiredCopies[i]
-		}
-		loss = s.Span.RetiredCopies[i].Epoch + 1
+		r := &s.Span.RetiredCopies[i]
+		first, left, loss = cmp.Or(first, r), min(left, r.Left()), r.Epoch+1
 	}
-	return first, true
-}
-
-// leftPrefix reports whether the failover that retired a copy promoted a prefix of its writes, as far as is known.
-func (r RetiredCopy) leftPrefix() bool {
-	fellBack := r.NewHome.Stream == 0
-	return !fellBack && !r.NewHomeHadGap() && !r.Whole
+	return first, left
 }
 
 // MethodSalvageShard is served by a span manager. It takes a ShardSalvageRequest, and returns a ShardSalvagePage.
@@ -174,6 +168,16 @@ type ShardSalvagePage struct {
 
 // Bulk makes the page an actor.BulkyReply.
 func (p *ShardSalvagePage) Bulk() *[]byte { return &p.Writes }
+
+// MethodCheckKept is served by a span manager. It takes a ShardSalvageRequest for the first position of a span of items, and
+// returns a KeptThrough. It refuses as MethodSalvageShard does.
+const MethodCheckKept = "check-kept"
+
+// KeptThrough says whether a failover kept all of its old home's writes, from a position to the last of its span.
+type KeptThrough struct {
+	All  bool              `json:"all"`
+	Last keyspace.Position `json:"last"`
+}
 
 // MethodCompareLog is served by a span manager. It takes a LogComparison, and returns it a page further.
 const MethodCompareLog = "compare-log"

@@ -100,15 +100,9 @@ func (s Span) AwaitsCut() bool {
 	return slices.ContainsFunc(s.RetiredCopies, func(r RetiredCopy) bool { return !r.CutKnown })
 }
 
-// WasWhole reports whether the failover that retired a copy was whole. The cut must be known.
-//
-// The Fence says that the directory took neither the standby nor a keeper to have gone back. The new home has checked that
-// again, and that each log joined on with no gap, or else its cut would be Uncertain.
-func (r RetiredCopy) WasWhole() bool { return r.Fence != 0 && !r.Stray && r.leftPrefix() }
-
 // NoteCut extends Whole, if the cut that a retired copy has just been given shows that its failover was whole.
 func (s *Span) NoteCut(r RetiredCopy) {
-	if !r.WasWhole() {
+	if r.Left() != LeftWhole {
 		return
 	}
 	if s.Whole.Through != r.PriorLoss {

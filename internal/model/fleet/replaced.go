@@ -52,7 +52,7 @@ func (s Span) FailoverSince(standby RetiredCopy) (home RetiredCopy, found bool) 
 // its old home is still kept.
 func (s Span) FirstCutSince(epoch Epoch) (_ Cut, known bool) {
 	r, found := s.FailoverSince(RetiredCopy{Epoch: epoch})
-	if !found || r.PriorLoss > epoch || !r.CutKnown || !r.leftPrefix() {
+	if !found || r.PriorLoss > epoch || !r.CutKnown || r.Left() == LeftGap {
 		return Cut{}, false
 	}
 	return Cut{At: r.Cut, BoundaryEntries: r.BoundaryEntries}, true

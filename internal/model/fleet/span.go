@@ -126,6 +126,12 @@ type Span struct {
 	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
 	WentBackIn Epoch `json:"went_back_in,omitempty"`
 
+	// Uncounted is for a span of an inventory's items. It is the last revision that found that the span may have lost a write
+	// which had waited, or zero once a repair has begun since. Its home is closed meanwhile, or it could grant a unit twice.
+	// UncountedBy is set if all that rests on one failover, which left a prefix. Its old home can still show that nothing was lost.
+	Uncounted   Revision   `json:"uncounted,omitempty"`
+	UncountedBy FailoverID `json:"uncounted_by,omitempty"`
+
 	// GivenUp lists the latest incoming copies that were dropped in this epoch. Uncompared lists the latest followers, of any
 	// epoch, that may have writes which their home had lost. A later home's cut-off says nothing about those.
 	GivenUp    []keyspace.TableID `json:"given_up,omitempty"`
@@ -187,7 +193,7 @@ type RetiredCopy struct {
 
 	// PriorLoss is the span's LossEpoch before that failover, or with ByAdoption before the adoption that retired this standby.
 	// HomeWentBack says that the copy's cell was known to be on old disks at that failover, so that the copy may lack writes
-	// which were dropped. Only the spans of inventories' shards record the last two.
+	// which were dropped. Only the spans of inventories record the last two.
 	PriorLoss    Epoch `json:"prior_loss,omitempty"`
 	ByAdoption   bool  `json:"by_adoption,omitempty"`
 	HomeWentBack bool  `json:"home_went_back,omitempty"`
@@ -321,6 +327,13 @@ type Cut struct {
 	Uncertain       bool            `json:"uncertain,omitempty"`
 	NewHomeBegan    kv.Version      `json:"new_home_began,omitempty"`
 	Streamed        kv.Timestamp    `json:"streamed,omitempty"` // See RetiredCopy.StreamedTo.
+}
+
+// WithCut returns a retired copy with the cut that its new home has reported.
+func (r RetiredCopy) WithCut(c Cut) RetiredCopy {
+	r.Cut, r.BoundaryEntries, r.Uncertain, r.CutKnown = c.At, c.BoundaryEntries, c.Uncertain, true
+	r.NewHomeBegan, r.StreamedTo = c.NewHomeBegan, c.Streamed
+	return r
 }
 
 // Drops reports whether a write lies beyond the cut.

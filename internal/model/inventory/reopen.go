@@ -12,7 +12,7 @@ type Gate struct {
 	Settled   uint64 // The latest loss epoch whose dropped writes have been replayed or given up.
 	Replaying bool   // Some of the next one's have been replayed.
 	Replayed  uint64 // At least so many.
-	Marked    bool   // A repair has closed it.
+	Mark      uint64 // Of the repair that has closed it, or zero.
 }
 
 // ReadGate makes one attempt to read a shard's Gate.
@@ -27,7 +27,11 @@ func (inv *Inventory) ReadGate(d Driver, shard Shard) (Gate, error) {
 	}
 	settled, err := numberIn(result.Items[0])
 	mark, _ := replayMarkIn(result.Items[1]) // The replay reports a damaged one.
-	return Gate{Settled: uint64(settled), Replaying: result.Items[1].Found, Replayed: mark.writes, Marked: isRepairMark(result.Items[2])}, err
+	gate := Gate{Settled: uint64(settled), Replaying: result.Items[1].Found, Replayed: mark.writes}
+	if open, _ := numberIn(result.Items[2]); isRepairMark(result.Items[2]) {
+		gate.Mark = uint64(open)
+	}
+	return gate, err
 }
 
 // Reopen replays a closed shard's dropped writes, and opens it. The lossEpoch is its span's, as the caller's map has it,

@@ -77,6 +77,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 	s.HomeHad, s.StandbyLeaving = d.homeHad(s, old), d.unwanted(s)
 	s.NoteUncompared(d.cells[old.Home.Cell].spans[s.ID].Uncompared)
 	s.Revision = d.nextRevision(s)
+	s = d.withLostCount(s, old)
 	withdrawWhole(d.Map.Failovers, s, d.wall)
 	d.Map.Spans[i] = s
 	d.touched[s.ID] = true

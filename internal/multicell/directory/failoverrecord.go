@@ -45,7 +45,7 @@ func (d *draft) recordFailover(cellName, orderedBy string, a assessment) fleet.F
 func withdrawWhole(failovers []fleet.Failover, s fleet.Span, now kv.Timestamp) {
 	for _, r := range s.RetiredCopies {
 		i := slices.IndexFunc(failovers, func(f fleet.Failover) bool { return f.ID == r.Failover })
-		if i >= 0 && r.Uncertain && failovers[i].Whole && failovers[i].Withdrawn == 0 {
+		if i >= 0 && r.Left() == fleet.LeftGap && failovers[i].Whole && failovers[i].Withdrawn == 0 {
 			failovers[i].Withdrawn = max(1, now)
 		}
 	}

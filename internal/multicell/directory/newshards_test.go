@@ -51,7 +51,7 @@ func (w *world) mustHaveLostShards(cellName string, excused bool) {
 		w.failf("no shard of %s is in a span that was failed over", cellName)
 	}
 	for _, s := range lost {
-		if old, replayable := s.DroppedSince(0); (old == nil && replayable) != excused {
+		if old, left := s.DroppedSince(0); (old == nil && left == fleet.LeftWhole) != excused {
 			w.failf("shard %s is excused up to %d, and its span's loss epoch is %d", s.Name(), s.Inherited, s.Span.LossEpoch)
 		}
 	}

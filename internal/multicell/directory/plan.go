@@ -193,13 +193,10 @@ func (d *draft) recordCuts(s fleet.Span) {
 			if r.Uncertain { // The new home was promoted without an audit.
 				cut = fleet.Cut{Uncertain: true}
 			}
-			if cut.Uncertain || r.NewHome.Backfill && cut.At == 0 {
+			if r.WithCut(cut).Left() == fleet.LeftGap {
 				s = withDoubtedCuts(s)
 			}
-			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
-			s.RetiredCopies[i].Uncertain, s.RetiredCopies[i].NewHomeBegan = cut.Uncertain, cut.NewHomeBegan
-			s.RetiredCopies[i].StreamedTo = cut.Streamed
-			s.RetiredCopies[i].CutKnown, news = true, true
+			s.RetiredCopies[i], news = s.RetiredCopies[i].WithCut(cut), true
 			if s.RetiredCopies[i].Keepers = nil; cut.Uncertain || d.closed(s) {
 				s = withRetiredLogs(s, r.Keepers, r.Epoch)
 			}

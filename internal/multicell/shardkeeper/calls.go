@@ -85,27 +85,28 @@ func (s *keptShard) notReady(reason any) error {
 
 // status reads the shard's rows, so a shard that it calls open has no more need of any old copy.
 func (s *keptShard) status(t *actor.Task, req Request) (adminapi.ShardStatus, error) {
-	status, _, err := s.examine(t, req)
+	status, _, _, err := s.examine(t, req)
 	return status, err
 }
 
-// examine also returns the shard as it is if its unconfirmed restarts have lost nothing.
-func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus, confirmed fleet.PlacedShard, _ error) {
+// examine also returns the shard as it is if its unconfirmed restarts have lost nothing, and what its failovers have then left.
+func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus, confirmed fleet.PlacedShard, left fleet.Remainder, _ error) {
 	placed := s.PlacedShard
 	status := adminapi.NewShardStatus(placed)
 	if req.LossEpoch != placed.Span.LossEpoch {
-		return status, placed, s.notReady("news of a failover is still on its way")
+		return status, placed, left, s.notReady("news of a failover is still on its way")
 	}
 	gate, err := s.protocol.ReadGate(s.driver(t, actor.Timeout), s.Shard)
 	if err != nil {
-		return status, placed, s.notReady(err)
+		return status, placed, left, s.notReady(err)
 	}
 	settled := max(fleet.Epoch(gate.Settled), placed.Inherited)
 	confirmed, standbys := placed.AsConfirmed(settled)
-	old, replayable := confirmed.DroppedSince(settled)
+	old, left := confirmed.DroppedSince(settled)
 	logs, intact := s.logs.awaited(confirmed.UnreadSince(settled))
 	awaited := "" // A dead keeper is named first, since a live standby is checked by itself.
-	if replayable = replayable && intact; len(logs) > 0 {
+	replayable := left != fleet.LeftGap && intact
+	if len(logs) > 0 {
 		awaited = "keeper in " + logs[0].Cell
 	} else if len(standbys) > 0 {
 		awaited = "standby in " + standbys[0]
@@ -116,8 +117,9 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 	switch {
 	case gate.Open:
 		status.State, status.Reason = adminapi.ShardOpen, ""
-		return status, placed, nil
-	case gate.Marked && settled >= placed.Span.LossEpoch:
+		return status, placed, left, nil
+	case gate.Mark != 0 && settled >= placed.Span.LossEpoch:
+		status.Repair = gate.Mark
 		status.State, status.Reason = adminapi.ShardInRepair, "a restore of a backup, or `cellstone inventory check --repair`, has not finished"
 	case !replayable:
 		status.State, status.Reason = adminapi.ShardNeedsRepair, errNeedsRepair.Error()
@@ -137,13 +139,16 @@ func (s *keptShard) examine(t *actor.Task, req Request) (_ adminapi.ShardStatus,
 	if old != nil {
 		status.DroppedIn = old.Cell
 	}
-	return status, withoutUnreadLogs(confirmed), nil
+	return status, withoutUnreadLogs(confirmed), left, nil
 }
+
+// mayLackTransfers is why a shard that is not whole cannot simply give its dropped writes up. It may have units that it had sent away.
+const mayLackTransfers = "its failover accepted an unknown loss, so its carts can be given up only by `cellstone inventory check --repair --accept-loss`"
 
 // acceptLoss opens the shard, and gives up its dropped writes only if it cannot have them now. The operator's word takes the
 // place of an old standby's or keeper's.
 func (s *keptShard) acceptLoss(t *actor.Task, req Request) (adminapi.ShardStatus, error) {
-	status, placed, err := s.examine(t, req)
+	status, placed, left, err := s.examine(t, req)
 	unconfirmed := status.State == adminapi.ShardUnconfirmed
 	if err != nil || status.State != adminapi.ShardClosed && status.State != adminapi.ShardReplaying && !unconfirmed {
 		return status, err
@@ -154,6 +159,10 @@ func (s *keptShard) acceptLoss(t *actor.Task, req Request) (adminapi.ShardStatus
 		err = s.reopen(replay, placed)
 	}
 	lacksSalvage := err != nil && inventory.CodeOf(err) == "" && !errors.Is(err, errNeedsRepair)
+	if lacksSalvage && left != fleet.LeftWhole {
+		status.State, status.Reason = adminapi.ShardNeedsRepair, mayLackTransfers
+		return status, nil
+	}
 	if lacksSalvage {
 		s.log.Warn("giving up a shard's dropped carts, as an operator has asked", "dropped_in", status.DroppedIn)
 		err = s.protocol.AcceptLoss(s.driver(t, settleTimeout), s.Shard, uint64(req.LossEpoch))

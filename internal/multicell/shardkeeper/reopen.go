@@ -70,9 +70,9 @@ func (s *keptShard) reopen(d TaskDriver, placed fleet.PlacedShard) error {
 
 // salvage asks the old home for a page of the writes that it alone has.
 func salvage(d TaskDriver, placed fleet.PlacedShard, settled fleet.Epoch, place []byte) (page fleet.ShardSalvagePage, _ error) {
-	old, replayable := placed.DroppedSince(settled)
+	old, left := placed.DroppedSince(settled)
 	switch {
-	case !replayable:
+	case left == fleet.LeftGap:
 		return page, errNeedsRepair
 	case old == nil:
 		return page, nil

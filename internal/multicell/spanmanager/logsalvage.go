@@ -24,7 +24,7 @@ func (l retiredLog) start() *fleet.SalvageCursor {
 // and has not gone back since.
 func (l retiredLog) cut() (_ kv.Timestamp, known bool) {
 	for _, r := range l.span.RetiredCopies {
-		if r.Epoch == l.Epoch && r.Failover != 0 && r.CutKnown && !r.Uncertain && !r.Stray && !r.Whole && !l.span.Doubts(r) {
+		if r.Epoch == l.Epoch && r.Failover != 0 && r.CutKnown && r.Left() != fleet.LeftGap && !r.Stray && !l.span.Doubts(r) {
 			return r.Cut, true
 		}
 	}

@@ -68,6 +68,7 @@ type Manager struct {
 
 	warmth warmth
 	marks  marks
+	disks  diskSurvey
 
 	attestations uint64 // How many have been asked for.
 
@@ -124,6 +125,7 @@ func (e *Manager) Methods() actor.Methods {
 		fleet.MethodRenewVia:    actor.Typed(e.renewVia),
 
 		fleet.MethodSalvageShard: actor.Typed(e.salvageShard),
+		fleet.MethodCheckKept:    actor.Typed(e.checkKept),
 		fleet.MethodCompareLog:   actor.Typed(e.compareLog),
 	}
 }
@@ -138,6 +140,7 @@ func (e *Manager) Run(t *actor.Task) error {
 		t.Go(e.warmUp)
 		t.Until(actor.Forever, func() bool { return e.Warm() || e.record.Lost() })
 	}
+	e.beginSurvey(t)
 	t.Go(e.keepHolding)
 	t.Go(e.keepSweeping)
 	t.Go(e.keepFreeingLogs)
@@ -146,6 +149,7 @@ func (e *Manager) Run(t *actor.Task) error {
 	for !e.record.Lost() {
 		serial := e.serial
 		e.reviewGrantors(t)
+		e.dropOutdatedFindings()
 		e.reviewDuties(t)
 		t.Until(actor.Forever, func() bool { return e.serial != serial || e.record.Lost() })
 	}

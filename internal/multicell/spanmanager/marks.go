@@ -81,10 +81,17 @@ func (e *Manager) awaitsMarks(t *actor.Task) bool {
 // assignHome is assignAll for a span's home. It replaces the span's marks only if every range has passed them, and is open.
 func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary {
 	a, fetched, attestations := e.assignment(s, s.Home), e.marks.fetched, e.attestations
-	a.Marks, a.AwaitsMarks, a.AllMarks = append(e.marks.of(s), s.OwnMarks()...), e.awaitsMarks(t), fetched
+	marks, awaitsMarks := e.marks.of(s), e.awaitsMarks(t)
+	a.Marks, a.AwaitsMarks, a.AllMarks = append(marks, s.OwnMarks()...), awaitsMarks || e.awaitsSurvey(t, s), fetched
+	a.Hold = e.hold(t, s)
 	a.Shipped, a.Promoted = d.promotion.shipped, max(a.Promoted, d.promotion.epoch)
 	sum := e.assignAll(t, a, &joinBarrier{span: s})
 	e.noteClosure(t, s, d, sum.closure)
+	e.noteDisks(s, sum, marks, !awaitsMarks)
+	if held := sum.held && s.Uncounted == 0; held != d.report.Held {
+		d.report.Held = held
+		e.news++
+	}
 	d.began, d.report.MarksUnchecked = sum.began, !fetched
 	if d.attests = 0; fetched && !sum.cold && sum.closure == (eval.Closure{}) {
 		d.attests = attestations
@@ -99,11 +106,11 @@ func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary 
 	return sum
 }
 
-// isOldShardHome reports whether a copy is one from which a shard may be reopened. Its marks outlive its epoch, since
+// isOldShardHome reports whether a copy is one from which a shard or some items may be reopened. Its marks outlive its epoch, since
 // nothing else shows that it still has its last writes.
 func (e *Manager) isOldShardHome(s fleet.Span, r fleet.RetiredCopy) bool {
 	table, _ := e.fleet.Table(s.Table)
-	return table.Shards > 0 && r.Failover != 0 && r.Cell == e.config.Name
+	return (table.Shards > 0 || s.Lane() == fleet.StockLane) && r.Failover != 0 && r.Cell == e.config.Name
 }
 
 // markOldShardHome covers the writes that such a copy took while it was cut off from the directory.

@@ -31,7 +31,7 @@ type retiredPart struct {
 // the home. Such a copy has a gap, or has gone back to before its backfill.
 // See journal/bugs/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
 func (w retiredPart) newHomeMayLackEarlierEpochs() bool {
-	return w.Failover != 0 && w.Epoch > 1 && w.NewHomeHadGap()
+	return w.Failover != 0 && w.Epoch > 1 && w.Left() == fleet.LeftGap
 }
 
 // retiredPartsFrom returns, in order, those that end at or after a cursor.
@@ -135,7 +135,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	lacks := w.unrecordedDeletes || answer.LacksDeletes || w.Table == cursor.Table && cursor.LacksDeletes
 	if fleet.IsSystem(w.Table) {
 		var keptUpTo kv.Timestamp
-		if w.WasWhole() && !uncertain {
+		if w.Left() == fleet.LeftWhole && !uncertain {
 			keptUpTo = w.Cut
 		}
 		jobs, compared, err := lostJobs(t, w, answer.Writes, keptUpTo, compares)

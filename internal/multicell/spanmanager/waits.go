@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -34,6 +36,8 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 		d := e.duties[s.ID]
 		return d.isFor(s) && (d.closure.Incomplete || d.closure.BelowMark)
 	})
+	var held []keyspace.Bounds
+	forOldDisks := -1
 	for _, s := range e.spans {
 		d := e.duties[s.ID]
 		if !d.isFor(s) {
@@ -43,7 +47,13 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 		if i := slices.IndexFunc(s.Tails(), func(k fleet.Keeper) bool { return k.Table == d.report.AwaitsTail }); i >= 0 {
 			wait, closed = waitForTail(s.Home.Cell, s.Tails()[i].Cell), true
 		}
+		if !closed && s.Uncounted != 0 && s.Home.Cell == e.config.Name {
+			wait, closed = waitForRepair(s), true
+		}
 		if !closed {
+			if d.report.Held {
+				held = append(held, s.Bounds(s.Home))
+			}
 			continue
 		}
 		i := slices.IndexFunc(waits, func(w fleet.Wait) bool { return w.Message == wait.Message })
@@ -51,8 +61,25 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 			i, waits = len(waits), append(waits, wait)
 		}
 		waits[i].Homes = append(waits[i].Homes, s.Bounds(s.Home))
+		if _, restored := e.disks.restored[s.ID]; restored && forOldDisks < 0 {
+			forOldDisks = i
+		}
+	}
+	if forOldDisks >= 0 {
+		waits[forOldDisks].Homes = append(waits[forOldDisks].Homes, held...)
 	}
 	return waits
+}
+
+// waitForRepair is for a home of items that is fleet.Span.Uncounted.
+func waitForRepair(s fleet.Span) fleet.Wait {
+	name, _, _ := inventory.SplitTableName(s.Table)
+	message := fmt.Sprintf("%s may have lost track of units of inventory %s, so it gives out no more of its items; "+
+		"run `cellstone inventory check %[2]s --repair` to count them again", s.Home.Cell, name)
+	if s.UncountedBy != 0 {
+		message += ", unless their old cell returns and shows that nothing was lost"
+	}
+	return fleet.Wait{Code: fleet.CodeUncounted, Message: message}
 }
 
 // waitToRegister is for a cell that no map of its own names.
@@ -98,7 +125,7 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 // waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
 // LostWrites says that some home in the cell has gone back to before its failover, or is below a mark.
 //
-// No message advises a change of disks. They hold all the cell's spans, and some may have taken writes since the restore.
+// No message advises a change of disks. They hold all the cell's spans, and some may have taken writes before the restore was noticed.
 func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites bool) (_ fleet.Wait, closed bool) {
 	if s.AwaitsWitness() {
 		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(

@@ -44,6 +44,7 @@ type ShardStatus struct {
 	Reason    string     `json:"reason,omitempty"`     // Why it is not open.
 	DroppedIn string     `json:"dropped_in,omitempty"` // The cell that holds the writes which it lacks.
 	Replayed  uint64     `json:"replayed_writes,omitempty"`
+	Repair    uint64     `json:"repair,omitempty,string"` // With ShardInRepair, it tells that repair from any other.
 
 	LossAccepted bool `json:"loss_accepted,omitempty"` // By this request.
 }

@@ -36,7 +36,7 @@ function otherNodes(fleet) {
 }
 
 // These stop some keys or carts. A cause comes before its effects.
-const urgentCodes = ["cell_silent", "policy_holds_back", "went_back", "no_quorum", "waiting_for_peers", "cell_unreachable", "writes_refused", "shard_closed"];
+const urgentCodes = ["cell_silent", "policy_holds_back", "went_back", "no_quorum", "waiting_for_peers", "cell_unreachable", "writes_refused", "shard_closed", "uncounted"];
 
 /** @type {(problem: Problem, fleet: Fleet) => boolean} */
 const isOfFailedCell = (problem, fleet) => fleet.cells.some((c) => c.name === problem.cell && c.duty === "failed" && !c.homes);

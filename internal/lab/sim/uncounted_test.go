@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories one half of a transfer of units is lost, though it had waited. See journal/8502-what-a-failover-left.md.
+
+func (sh *shop) spanOfMugs() fleet.Span {
+	s, _ := sh.chronicle.Map.SpanAt(inventory.Items.Name(shopName), keyspace.PositionOf([]byte("{mug}")))
+	return s
+}
+
+func (sh *shop) repair() inventory.Report {
+	d := sh.driver()
+	report, err := sh.inv.Repair(d, sh.listOpenRows(d), true)
+	sh.must(err == nil, "the repair failed: %v", err)
+	return report
+}
+
+// loseWithOldKeeper has a span's keeper alone confirm some writes, and then fails the home over with that keeper on older disks.
+func (sh *shop) loseWithOldKeeper(span fleet.Span, write func()) (old *site) {
+	old, sh.victim = sh.site(span.Home.Cell), sh.site(span.Keeper.Cell)
+	goBack := sh.victim.prepareRestore()
+	sh.wait(5 * time.Second)
+	link := sh.routes.cut(sh.routes.bothWays(old, sh.site(span.Standby.Cell)))
+	write()
+	old.each((*machine).cutPower)
+	goBack()
+	sh.routes.mend(link)
+	sh.wait(10 * time.Second)
+	sh.failOverAtAnyLoss(old)
+	return old
+}
+
+func (sh *shop) mustSellNoMug() {
+	sh.wait(5 * time.Second)
+	cart, err := sh.inv.Place(shopDriver{sh, sh.now + 10*time.Second}, sh.newID(), mugs(1), nil, false)
+	sh.must(err != nil, "P26: every mug was sold, and there is another order: %+v", cart)
+}
+
+func TestStoryAnItemsHomeThatMayHaveLostAGrantGivesOutNoUnitUntilARepair(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		items := sh.spanOfMugs()
+		sh.cell = sh.site(items.Standby.Cell)
+		old := sh.loseWithOldKeeper(items, func() { sh.sell(shopStock, nil, false) })
+		old.each((*machine).start)
+		sh.wait(20 * time.Second)
+		sh.adoptHomesThatWentBack()
+		sh.mustSellNoMug()
+		advises := func(w fleet.Wait) bool {
+			return w.Code == fleet.CodeUncounted && strings.Contains(w.Message, "--repair")
+		}
+		sh.must(slices.ContainsFunc(sh.waitsOf(sh.cell), advises), "no repair is asked for: %+v", sh.waitsOf(sh.cell))
+
+		sh.settle()
+		report := sh.repair()
+		sh.must(len(report.Imbalances) == 1 && report.Imbalances[0].Oversold == 0, "the repair found %+v", report)
+		sh.gives(inventory.SoldOut)(sh.inv.Place(sh.driver(), sh.newID(), mugs(1), nil, false))
+	})
+}
+
+// That repair may have read the items already.
+func TestStoryItemsDoNotOpenForARepairThatBeganBeforeTheirLoss(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		sh.must(sh.inv.CloseForRestore(sh.driver(), nil) == nil, "the shards did not close")
+		old := sh.loseWithOldKeeper(sh.spanOfMugs(), func() { sh.gives("")(sh.inv.AddStock(sh.driver(), "mug", 1, "lost")) })
+		old.each((*machine).start)
+		sh.wait(20 * time.Second)
+		sh.adoptHomesThatWentBack()
+		sh.settle()
+		sh.must(sh.spanOfMugs().Uncounted != 0, "the items are open")
+		sh.repair()
+		sh.mustHaveSold(0)
+	})
+}
+
+func TestStoryAShardThatMayHaveLostAReturnOpensOnlyByARepair(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		sh.cell = sh.cellBesides(sh.site(sh.spanOfMugs().Home.Cell))
+		own, span := sh.cell, sh.shard().Span
+		sh.gives("")(sh.inv.Cancel(sh.driver(), sh.sell(shopStock, nil, false), false)) // The shard has every mug.
+		sh.wait(2 * time.Second)
+		sh.loseWithOldKeeper(span, func() {
+			sh.cell = sh.site(span.Standby.Cell)
+			sh.sell(shopStock, nil, false)
+		})
+		sh.cell = own
+		status := sh.askKeeper(shardkeeper.MethodAcceptLoss)
+		sh.must(status.State == adminapi.ShardNeedsRepair, "%v", status)
+		sh.mustSellNoMug()
+		panic(stopped{}) // The usual end of a run needs the old cell, whose replay would open the shard.
+	})
+}
