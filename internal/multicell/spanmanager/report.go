@@ -1,6 +1,7 @@
 package spanmanager
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -17,6 +18,15 @@ import (
 type streamNews struct {
 	fleet.StreamReport
 	askedAt time.Duration
+}
+
+// showsFirstProgress reports whether a backfill has got under way since an earlier report. Until the directory hears of that, it
+// gives the copy up at the first outage.
+func (n streamNews) showsFirstProgress(last streamNews) bool {
+	return slices.ContainsFunc(n.Members, func(m fleet.MemberReport) bool {
+		wasTimed := func(old fleet.MemberReport) bool { return old.Copy == m.Copy && old.TimeLeft > 0 }
+		return m.TimeLeft > 0 && !slices.ContainsFunc(last.Members, wasTimed)
+	})
 }
 
 // keepReporting does not wait long for an answer before it sends the next report, and still takes a late one. Across a
@@ -99,6 +109,9 @@ func (e *Manager) watchStreams(t *actor.Task) {
 		var err error
 		if news.StreamReport, err = stream.Report(t, e.config.Name, id, e.serial, clocks); err == nil {
 			latest[id] = news
+			if news.showsFirstProgress(e.streams[id]) {
+				e.news++
+			}
 		}
 	})
 	e.streams = latest
