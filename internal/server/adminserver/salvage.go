@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -32,7 +34,10 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 		if err != nil {
 			return page, err
 		}
-		if err := d.compareFollowers(ctx, m, req.Cell); err != nil {
+		if err = d.compareFollowers(ctx, m, req.Cell); err == nil {
+			err = d.attestHomes(ctx, m, req.Cell)
+		}
+		if err != nil {
 			if !req.AllowUncertain {
 				return adminapi.SalvagePage{}, err
 			}
@@ -145,21 +150,51 @@ func (d *Server) compareFollowers(ctx context.Context, m *fleet.Map, cellName st
 	if err == nil {
 		return nil
 	}
-	reason := err.Error()
-	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
-		reason = failure.Message
-	}
 	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
-		"the standbys in %s may have writes that cannot be listed yet: %s", cellName, reason).
+		"the standbys in %s may have writes that cannot be listed yet: %s", cellName, reasonOf(err)).
 		Advise("Try again once status shows that the streams into %s flow. If a home is gone for good, fail it over. "+
 			"--allow-uncertain lists the rest now.", cellName)
 }
 
+func reasonOf(err error) string {
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
+		return failure.Message
+	}
+	return err.Error()
+}
+
+// attestHomes fails unless the home of each span that has a retired copy or log in a cell shows that it has not gone back. A
+// list leaves out what the home is recorded to have.
+func (d *Server) attestHomes(ctx context.Context, m *fleet.Map, cellName string) error {
+	homes := map[string][]fleet.Span{}
+	for _, s := range m.Spans {
+		if retiredIn(cellName)(s) {
+			homes[s.Home.Cell] = append(homes[s.Home.Cell], s)
+		}
+	}
+	var asking errgroup.Group
+	for home, spans := range homes {
+		asking.Go(func() error {
+			if _, err := call[struct{}](ctx, d, fleet.ProbeTimeout+actor.Timeout, home, fleet.MethodAttest, spans); err != nil {
+				return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
+					"%s has yet to show that it still has table %s, and may lack more than a list would say: %s", home, spans[0].Table, reasonOf(err)).
+					Advise("Try again once %s serves. If it is lost or has gone back, first fail it over or adopt it. --allow-uncertain lists what is known now.", home)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
 func hasRetiredCopyIn(m *fleet.Map, cellName string) bool {
-	return slices.ContainsFunc(m.Spans, func(s fleet.Span) bool {
+	return slices.ContainsFunc(m.Spans, retiredIn(cellName))
+}
+
+func retiredIn(cellName string) func(fleet.Span) bool {
+	return func(s fleet.Span) bool {
 		return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Cell == cellName }) ||
 			slices.ContainsFunc(s.RetiredLogs, func(r fleet.RetiredLog) bool { return r.Cell == cellName })
-	})
+	}
 }
 
 // retire tells a cell the map, and fails unless it has enacted the spans' records.

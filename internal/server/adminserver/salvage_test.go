@@ -162,3 +162,45 @@ func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 		}
 	}
 }
+
+// The new home may be on disks from before the cut-off that the old one goes by.
+func TestASalvageIsSureOnlyIfTheNewHomeShowsThatItHasNotGoneBack(t *testing.T) {
+	retired := fleet.RetiredCopy{Copy: fleet.Copy{Cell: "east-1"}, CutKnown: true}
+	m := &fleet.Map{
+		Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}},
+		Spans: []fleet.Span{{Home: fleet.Copy{Cell: "west-1"}, Phase: fleet.Serving, RetiredCopies: []fleet.RetiredCopy{retired}}},
+	}
+	for _, home := range []string{"open", "closed", "silent"} {
+		methods := actor.Methods{
+			directory.MethodMap: actor.Typed(func(*actor.Task, struct{}) (*fleet.Map, error) { return m, nil }),
+			fleet.MethodTell: actor.Typed(func(*actor.Task, *fleet.Map) (fleet.Report, error) {
+				return fleet.Report{Spans: []fleet.SpanReport{{Enacted: true}}}, nil
+			}),
+			fleet.MethodSalvage: actor.Typed(func(*actor.Task, fleet.SalvageCursor) (fleet.SalvagePage, error) {
+				return fleet.SalvagePage{Writes: make([]fleet.DroppedWrite, 1)}, nil
+			}),
+			fleet.MethodAttest: actor.Typed(func(*actor.Task, []fleet.Span) (none struct{}, err error) {
+				if home == "closed" {
+					err = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "a range is closed")
+				}
+				return none, err
+			}),
+		}
+		server := New(Config{
+			Map: func() *fleet.Map { return m },
+			Do: func(_ context.Context, cellName string, cmd kv.Command) kv.Result {
+				if cellName == "west-1" && home == "silent" {
+					return kv.Result{Code: kv.NoQuorum}
+				}
+				return methods.Serve(nil, &cmd)
+			},
+		})
+		if _, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1"}); (err == nil) != (home == "open") {
+			t.Errorf("beside a home that is %s, the error is %v", home, err)
+		}
+		page, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
+		if err != nil || len(page.Writes) != 1 || page.Uncertain == (home == "open") {
+			t.Errorf("beside a home that is %s, a list that may be uncertain is %+v, %v", home, page, err)
+		}
+	}
+}
