@@ -89,7 +89,7 @@ func (inv *Inventory) list(ctx context.Context, filter inventory.Filter, cursor 
 	}
 	d, err := inv.begin(ctx, "")
 	if err == nil {
-		err = d.state.refresh(ctx) // The carts of a cell that the client had not heard of would be left out.
+		err = d.confirmLayout() // The carts of a cell that the client had not heard of would be left out.
 	}
 	if err != nil {
 		return nil, "", err

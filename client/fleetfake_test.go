@@ -33,6 +33,7 @@ type fakeFleet struct {
 
 type fleetCell struct {
 	spans     []wire.Span
+	inventory *wire.Inventory
 	rangeSize keyspace.Position
 	roundTrip time.Duration
 	silent    bool    // What is sent to it is lost.
@@ -193,7 +194,7 @@ func (c *fleetCell) locate(name string, body []byte) wire.Routes {
 	c.locates++
 	var q wire.Locate
 	json.Unmarshal(body, &q)
-	routes := wire.Routes{Call: q.Call, Cell: name, CellID: "id-" + name}
+	routes := wire.Routes{Call: q.Call, Cell: name, CellID: "id-" + name, Inventory: c.inventory}
 	for _, cell := range []string{"east", "west", "north"} {
 		routes.Cells = append(routes.Cells, wire.Cell{Name: cell, ID: "id-" + cell, Addrs: []string{cell + "/1", cell + "/3"}})
 	}

@@ -68,7 +68,7 @@ func (inv *Inventory) FinishRestore(ctx context.Context, hasClaim func() bool) (
 func (inv *Inventory) audit(ctx context.Context, call func(*inventoryDriver) (inventory.Report, error)) (Audit, error) {
 	d, err := inv.begin(ctx, "")
 	if err == nil {
-		err = d.state.refresh(ctx) // The units in a cell that the client had not heard of would count as missing.
+		err = d.confirmLayout() // The units in a cell that the client had not heard of would count as missing.
 	}
 	if err != nil {
 		return Audit{}, err

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -37,7 +36,7 @@ type inventoryState struct {
 	cellChecks      singleflight.Group // See isDead.
 }
 
-// begin returns the driver for one call. If the call names a cell that the client has not heard of, it asks a node first.
+// begin returns the driver for one call. If the call names a cell that the client has not heard of, it confirms the layout first.
 func (inv *Inventory) begin(ctx context.Context, cell string) (*inventoryDriver, error) {
 	c := inv.client
 	d := &inventoryDriver{ctx: ctx, deadline: time.Now().Add(c.router.timeout)}
@@ -54,8 +53,8 @@ func (inv *Inventory) begin(ctx context.Context, cell string) (*inventoryDriver,
 	}
 	s := state.(*inventoryState)
 	d.state = s
-	if known && cell != "" && !slices.Contains(s.described.Load().Cells, cell) {
-		return d, s.refresh(ctx)
+	if cell != "" && !slices.Contains(s.described.Load().Cells, cell) {
+		return d, d.confirmLayout()
 	}
 	s.refreshIfOlder(layoutLifetime)
 	return d, nil
@@ -105,9 +104,7 @@ func (s *inventoryState) backgroundDriver(timeout time.Duration) *inventoryDrive
 
 // describeInventory asks a node for an inventory's layout. It also finds out which cell the client was pointed at.
 func (r *router) describeInventory(ctx context.Context, name string) (described *wire.Inventory, err error) {
-	q := r.newRouteQuery(inventory.Carts.Name(name), nil)
-	q.lookup.locate.Inventory = true
-	q.lookup.locate.Near = new(keyspace.Position)
+	q := r.newInventoryQuery(inventory.Carts.Name(name))
 	began := time.Now()
 	err = r.poll(ctx, q.news, func(now time.Time) (done bool, err error) {
 		identified := r.identifyFirstAddress(q.lookup, now.Sub(began), now)

@@ -10,7 +10,6 @@ const verdict = `BUG: .+`
 // When a bug is fixed, remove its entries here, and the files in testdata and load that no other entry needs.
 var scripts = []script{
 	// Wrong answers.
-	{command: "fleetrec-1-stale-node-hides-a-new-cells-orders.py", bug: knownbug.Bug{ID: "fleetrec-1", Symptom: verdict, Soak: true}},
 	{command: "fleetrec-6-lag-limit-admits-writes-far-beyond-it.py", bug: knownbug.Bug{ID: "fleetrec-6", Symptom: verdict, Soak: true}},
 	{command: "ops-5-status-is-healthy-while-every-shard-is-closed.py", bug: knownbug.Bug{ID: "ops-5", Symptom: verdict, Soak: true}},
 	{command: "fleetrec-7-status-calls-a-sound-standby-damaged.py", bug: knownbug.Bug{ID: "fleetrec-7", Symptom: verdict, Soak: true}},
