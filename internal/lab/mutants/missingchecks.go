@@ -46,7 +46,7 @@ var MissingChecks = []MissingCheck{
 	without("partial-replay", "TestStoryAShardIsNotReopenedFromABacklogThatOverflowed", otherState+"|keeps a backlog",
 		"internal/multicell/spanmanager/shardsalvage.go", "answer.Partial || ", ""),
 	without("adopted-shard-opens", "TestStoryAnAdoptedShardStaysClosed", otherState,
-		"internal/model/fleet/inventory.go", "return nil, false", "return nil, true"),
+		"internal/model/fleet/inventory.go", "return nil, LeftGap", "return nil, LeftWhole"),
 	without("old-shard-opens", onOldDisks+"only_the_directory_knows_of_the_order", otherState,
 		"internal/multicell/directory/shardwrites.go", "onDisk < reported", "onDisk < reported && false"),
 	without("unreported-shard-opens", "TestStoryAShardOnDisksFromJustBeforeItsStopSellsNoUnitTwice", "sold the lost order's units again",

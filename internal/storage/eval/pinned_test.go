@@ -33,7 +33,9 @@ func TestPinnedFormats(t *testing.T) {
 	pinControl(f, "applied", golden.Full[Applied]())
 
 	e := New(nil, keyspace.Whole(1), Meta{}, Limits{}, Time{})
-	e.remember(&kv.Command{ID: kv.RequestID{Session: 1}}, 2, e.fingerprint(golden.Full[*kv.Command]()), &kv.Result{More: true})
+	cmd := golden.Full[*kv.Command]()
+	cmd.SharedIncarnation = 0 // Its keys are not a shared table's.
+	e.remember(&kv.Command{ID: kv.RequestID{Session: 1}}, 2, e.fingerprint(cmd), &kv.Result{More: true})
 	golden.Sample(f, "retry record", e.batch.Retries[0], golden.Appending(AppendRetry), golden.Reading(ReadRetry))
 }
 
