@@ -97,7 +97,7 @@ func (r *round) shift(rng *Range, to cell.NodeID, loads map[cell.NodeID]int) {
 func (r *round) withoutHotTags(set *copyset) *copyset {
 	total, rest := set.total((*Range).recentLoad), &copyset{voters: set.voters}
 	for _, rng := range set.ranges {
-		if r.isAnchored(rng) && r.hotLoad(rng.Leader)*len(set.voters) > total {
+		if r.isAnchored(rng) && rng.isOneTag() && r.hotLoad(rng.Leader)*len(set.voters) > total {
 			rest.voters = without(rest.voters, rng.Leader)
 		} else {
 			rest.ranges = append(rest.ranges, rng)

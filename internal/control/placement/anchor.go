@@ -31,7 +31,12 @@ func (r *Range) runsStreams() bool { return r.Bounds.Table == fleet.StreamTable 
 
 // hasHotTag reports whether one tag has so much of a range's load that its leader should have no other work. No split could
 // relieve that leader if the tag became still more popular.
+//
+// A tag that is busy enough by itself need not fill its range. Overload holds a hot tag back more than the others, in clients too.
 func (r *round) hasHotTag(rng *Range, set *copyset) bool {
+	if rng.offeredLoad()*rng.TopTag.Percent/100 > r.policy.SplitLoad {
+		return true
+	}
 	return rng.isOneTag() && rng.RecentLoad > r.policy.SplitLoad/leastCapacityShare && rng.RecentLoad > r.loadLimit(set)/2
 }
 

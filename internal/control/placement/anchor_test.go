@@ -128,3 +128,10 @@ func TestAReceiversLeaderMayBeHandedOtherRanges(t *testing.T) {
 	v.Ranges[2].Leader, v.Ranges[3].Leader, v.Ranges[0].RecentLoad = 2, 3, 60_000
 	wantLeaders(t, newPlanner(), 0, v, 1, 3, 2, 3)
 }
+
+func TestABusyTagStaysThoughOverloadHoldsItToHalfOfItsRange(t *testing.T) {
+	v, planner := ledByOne(80_000, 45_000, 40_000), newPlanner()
+	v.Ranges[0].TopTag, v.Ranges[0].LargeBacklog = cell.TagShare{Position: 1, Percent: 50}, 1<<30 // So it is not split.
+	v.Nodes[0].Refused = 100_000
+	wantLeaders(t, planner, 0, v, 1, 2, 3)
+}

@@ -46,7 +46,6 @@ func (r *round) leadByLoad() {
 	r.anchors = map[cell.NodeID]anchor{}
 	for i := range sets {
 		sets[i] = r.withEstimatedLoads(sets[i])
-		r.noteAnchors(sets[i])
 		r.countLeaders(led, r.leadersOf(sets[i]), 1)
 		for _, rng := range sets[i].ranges {
 			served[r.leaderToBe(rng)] += rng.RecentLoad
@@ -55,6 +54,7 @@ func (r *round) leadByLoad() {
 	r.learnSpeeds(sets, served)
 	for i := range sets {
 		sets[i] = r.withRefusals(sets[i], served)
+		r.noteAnchors(sets[i])
 		for _, rng := range sets[i].ranges {
 			loads[r.leaderToBe(rng)] += rng.offeredLoad()
 		}
