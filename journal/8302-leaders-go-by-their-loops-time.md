@@ -32,3 +32,20 @@ A speed is learned only from loads that have been steady for 4 s and are above `
 
 ## Tests
 `placement/speed_test.go` plays 100 seeds of ten minutes with noisy measurements. A slow machine is relieved within 20 s and three hand-overs, and equal busy machines have at most two.
+
+## Measured
+One run of three minutes each, at 1,200,000 writes/s. **The second also had larger frames and changes to admission and the streams,** so the gain is not this rule's alone.
+
+| | Before | After |
+| --- | --- | --- |
+| Nodes, other than the hot item's, whose loops stayed over 80% busy for 30 s or more | About a dozen | 1, whose peers had fallen sick |
+| Nodes' refusals | 13.5 million in two minutes | 2.8 million in three, of which 2.5 were for the hot item |
+| Ordered hand-overs | 272 in two minutes | 302 in three |
+
+The hot item's range was refused so much in the first seconds that its tag no longer seemed to fill it. It was handed from a node that could serve 150,000 calls a second at 68% to one that was full at 130,000, and stayed there for 44 s.
+So a range now also samples the calls that its shedder turns away, and a tag with more than `--split-load` anchors its range whatever its share.
+
+## What remains
+- The estimate cannot tell that a peer would serve a hot tag faster. A hot tag's calls are cheap, so its leader always looks fast.
+- Each copyset still has a hand-over about every 30 s, as its machines' speeds wander, and that of a standby's range holds up its stream.
+- A failed leader's successors are chosen without regard to load, so a hot tag's leader can be given ranges for some seconds.
