@@ -29,4 +29,5 @@ and only once protocol 15 is active. A folder has no late writes.
 
 - An increment lists the files of each backup that it builds on, 16 lists at a time. That is one more request for each, beside the read of its manifest.
 - A backup exits 4, though it is whole, if another began in its last moments, or was killed within its own first second.
-- A chain that only a70e083e has written names no fleet, so the first new command that adds to it decides whose it is. A node of that release does not name its fleet either.
+- A chain or a node of a70e083e names no fleet. At first, whoever added to such a chain took it, and an independent test had a spare fleet shut the true owner out. Now a feed must know the chain's cursor.
+  A chain with no feed stays open to any fleet, with a notice, because to refuse it would stop scheduled backups at the upgrade.

@@ -15,11 +15,14 @@ import (
 var (
 	ErrNoFeed = errors.New("the table has no change feed")
 	ErrTooOld = errors.New("the feed cannot go on from this cursor")
+
+	// ErrOtherFeed is the kind of ErrTooOld in which the feed does not know the cursor at all.
+	ErrOtherFeed = fmt.Errorf("%w, which is another table's, or is from before the feed was last turned on", ErrTooOld)
 )
 
 var errorOfVerdict = [...]error{
 	noFeed:          ErrNoFeed,
-	otherGeneration: fmt.Errorf("%w, which is another table's, or is from before the feed was last turned on", ErrTooOld),
+	otherGeneration: ErrOtherFeed,
 	trimmed:         fmt.Errorf("%w, because it no longer keeps some of the changes that came next", ErrTooOld),
 	historyLost:     fmt.Errorf("%w, because a part of the table may have lost some of its history", ErrTooOld),
 	notYetOn:        fmt.Errorf("%w, because it was turned on after that time", ErrTooOld),

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -50,7 +51,7 @@ func addTo(ctx context.Context, store Store, f Fleet) error {
 
 func TestAChainBelongsToOneFleet(t *testing.T) {
 	dir := Folder(t.TempDir())
-	for i, id := range []string{"", "shop", ""} { // A node of an earlier release names none.
+	for i, id := range []string{"shop", "", ""} { // A node of an earlier release names none.
 		must(t, addTo(t.Context(), dir, fleetWithRows(id, 1+i)))
 	}
 	if err := addTo(t.Context(), dir, fleetWithRows("spare", 4)); !hasCode(err, CodeOtherFleet) {
@@ -60,6 +61,34 @@ func TestAChainBelongsToOneFleet(t *testing.T) {
 		t.Errorf("it has left the increments %v", numbers)
 	}
 	must(t, addTo(t.Context(), dir, fleetWithRows("shop", 5)))
+}
+
+func TestAChainThatNamesNoFleetIsTakenOnlyOnEvidence(t *testing.T) {
+	dir := Folder(t.TempDir())
+	for i, id := range []string{"", "spare", "shop"} { // With no feed, neither may shut the other out.
+		must(t, addTo(t.Context(), dir, fleetWithRows(id, 1+i)))
+	}
+	next := nextLink{root: dir, earlier: chain{{Feeds: []Feed{{Table: "orders"}}}}}
+	for i, c := range []struct {
+		feeds *follower
+		ours  bool
+	}{
+		{&follower{feeds: []Feed{{Table: "orders", Continues: true}}}, true},
+		{&follower{gaps: map[string]error{"orders": changefeed.ErrTooOld}}, true},
+		{&follower{gaps: map[string]error{"orders": changefeed.ErrOtherFeed}}, false},
+		{&follower{}, false},
+	} {
+		if err := next.checkOwner(&Manifest{Fleet: "shop"}, c.feeds, quiet.Notice); hasCode(err, CodeOtherFleet) == c.ours {
+			t.Errorf("case %d gave %v", i, err)
+		}
+	}
+}
+
+// They would skip its keys as those of a table that the backup does not list.
+func TestEarlierReleasesRefuseABackupOfASharedTableThatWasMadeAgain(t *testing.T) {
+	if m := (Manifest{Tables: []adminapi.TableSpec{{Name: "orders", Group: "group", Incarnation: 1}}}); m.format() <= formatOfIncrement {
+		t.Errorf("it has the format %d", m.format())
+	}
 }
 
 func TestAnIncrementThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {

@@ -68,6 +68,9 @@ func fill(ctx context.Context, next *nextLink, m *Manifest, feeds *follower, o O
 	if err := create(ctx, feeds.fleet, m, feeds, o); err != nil {
 		return err
 	}
+	if err := next.checkOwner(m, feeds, o.Notice); err != nil {
+		return err
+	}
 	if previous != nil && (m.Cut <= previous.Cut || !m.Time().After(previous.Time())) {
 		return adminapi.Errorf(adminapi.Refused, CodeCutLost, "the fleet's clocks are behind the last backup, of %s", timeText(previous.Time())).
 			Advise("Wait, or back up into a new folder.")

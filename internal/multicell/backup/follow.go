@@ -261,6 +261,16 @@ func (r *partReader) flush(ctx context.Context) error {
 	return err
 }
 
+// knewACursor reports whether any feed has recognized the cursor of the previous backup.
+func (f *follower) knewACursor() bool {
+	for _, gap := range f.gaps {
+		if !errors.Is(gap, changefeed.ErrOtherFeed) && !errors.Is(gap, changefeed.ErrNoFeed) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(f.feeds, func(feed Feed) bool { return feed.Continues })
+}
+
 // undone returns the tables whose last full copy holds writes that have since been dropped.
 func (f *follower) undone() (tables []string) {
 	for table, gap := range f.gaps {
