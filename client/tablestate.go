@@ -382,8 +382,11 @@ func (q *rangeQueue) inherit(old *rangeQueue, now time.Time) {
 	if q.place != old.place {
 		return
 	}
-	if q.sameBounds(&old.target) && q.sameLeader(old) {
-		q.admission.window.Store(old.admission.window.Swap(nil)) // A new leader is not held to the window of the old.
+	switch w := old.admission.window.Load(); {
+	case q.sameBounds(&old.target) && q.sameLeader(old):
+		q.admission.window.Store(old.admission.window.Swap(nil))
+	case w != nil:
+		q.admission.window.Store(w.successor(now))
 	}
 	if q.First == old.First && q.Route.Range == old.Route.Range {
 		// Keeping the IDs means that a node which is still holding a lookup is not sent another.

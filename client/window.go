@@ -18,6 +18,10 @@ const (
 	// minLimit keeps enough calls in flight to notice that the overload has ended.
 	minLimit = 16
 
+	// A new leader of an overloaded range, and each side of its split, starts with a limit of at least freshLimit.
+	// That is 200,000 calls a second that take 5 ms each.
+	freshLimit = 1024
+
 	// A refused attempt keeps its place for about restTime, which is what a node asks for. Otherwise a leader that
 	// refuses at once would be sent the whole line at once.
 	restTime = 20 * time.Millisecond
@@ -54,6 +58,12 @@ type window struct {
 	created      time.Time
 	refusedUntil [tagBuckets]atomic.Int64 // As the time since created.
 	backingOff   atomic.Int64             // How many calls of those tags will join a line again.
+}
+
+// successor returns the window for the range's next leader. That is not held to the pace of the last, but nor is it sent
+// the whole line at once, only to refuse most of it.
+func (w *window) successor(now time.Time) *window {
+	return &window{created: now, limit: max(w.limit, freshLimit), inForceUntil: now.Add(windowMemory)}
 }
 
 func (w *window) lines() [2]*line { return [...]*line{&w.interactive, &w.bulk} }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,5 +120,30 @@ func TestADipInThePaceFailsNoBulkCall(t *testing.T) {
 			time.AfterFunc(at, func() { f.limitKey(hot, perMs, 20*time.Millisecond) })
 		}
 		want(t, "calls that failed", failures(t, offerKey(t, table, hot, 11, 5*time.Second)), 0)
+	})
+}
+
+func TestANewLeaderIsNeitherSentAWholeLineAtOnceNorHeldToTheOldPace(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		const backlog, answerTime = 20_000, 5 * time.Millisecond
+		table := f.settledTable(Config{})
+		f.script("a", admitting(0))
+		writes := startBurst(t.Context(), table, "k", backlog)
+		time.Sleep(time.Second)
+
+		var first time.Time
+		atOnce := 0
+		f.with("b", func(n *fakeNode) { n.latency = answerTime })
+		f.script("b", func(_ kv.Command, run func() *kv.Result) *kv.Result {
+			if first = cmp.Or(first, time.Now()); time.Since(first) < answerTime {
+				atOnce++
+			}
+			return run()
+		})
+		f.script("a", nil)
+		f.elect("b")
+		writes.mustSucceed(t)
+		wantAtMost(t, "calls sent before the first answer", atOnce, backlog/10)
+		wantAtMost(t, "the time to serve them all", writes.last.Sub(first), 100*time.Millisecond)
 	})
 }
