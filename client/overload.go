@@ -60,10 +60,10 @@ type admission struct {
 }
 
 // refusal returns why a new call with so much time left would not be answered, or nil. It does not need the lock.
-func (q *rangeQueue) refusal(position keyspace.Position, left time.Duration, now time.Time) *reason {
+func (q *rangeQueue) refusal(position keyspace.Position, writes bool, left time.Duration, now time.Time) *reason {
 	a, r := &q.admission, q.router
 	w, interactive, age := a.window.Load(), left <= interactiveTimeout, now.Sub(r.created)
-	if w != nil && w.isTooLong(w.ahead(w.lineFor(interactive), position, now)+a.ahead.Load(), left, age) {
+	if w.holds(writes) && w.isTooLong(w.ahead(w.lineFor(interactive), position, now)+a.ahead.Load(), left, age) {
 		return &reasonOverloaded
 	}
 	if q.kind.finishes() {
@@ -114,7 +114,7 @@ func (q *rangeQueue) trimLine(w *window, now time.Time, done *completions) {
 func (q *rangeQueue) backOff(c *call, refusal *kv.Result, now time.Time, done *completions) {
 	q.watch.actsAsLeader()
 	w := q.ensureWindow(now)
-	w.refused(c.position, now)
+	w.refused(c, now)
 	w.lineFor(c.interactive).forecast.observe(0, now)
 	if c.backoff == nil {
 		c.backoff = new(backoff)
@@ -137,7 +137,7 @@ func (q *rangeQueue) noteTimeout(c *call, now time.Time) {
 	}
 	if a := &q.admission; a.window.Load() != nil || a.late.isBehind() { // Otherwise the leader is silent, which lookups deal with.
 		w := q.ensureWindow(now)
-		w.timedOut(now.Sub(c.sentAt), now)
+		w.timedOut(c, now)
 		w.lineFor(c.interactive).forecast.observe(0, now)
 	}
 }
@@ -154,6 +154,8 @@ func (q *rangeQueue) ensureWindow(now time.Time) *window {
 // noteAnswer records that the leader ran a call, which may have ended meanwhile.
 func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
 	switch a, w := &q.admission, q.admission.window.Load(); {
+	case w != nil && !w.holds(c.attempts.writes):
+		w.grow(q.inFlight.len) // It was among the attempts that keep the others from their places.
 	case w != nil:
 		w.answered(now.Sub(c.sentAt), q.inFlight.len, now.Before(c.deadline))
 		w.lineFor(c.interactive).forecast.observe(1, now)
@@ -167,7 +169,7 @@ func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
 // joinLine puts a call that is about to be sent in line instead, and reports true, if it needs a place.
 func (q *rangeQueue) joinLine(c *call) bool {
 	w := q.admission.window.Load()
-	if w == nil || c.isInLine() || q.watch.probing {
+	if !w.holds(c.attempts.writes) || c.isInLine() || q.watch.probing {
 		return false
 	}
 	q.remove(c)

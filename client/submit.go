@@ -83,7 +83,7 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	}
 	left := deadline.Sub(now)
 	// This comes before the call is made, because a refusal must cost much less than a success.
-	if why := q.refusal(position, left, now); why != nil {
+	if why := q.refusal(position, cmd.Writes(), left, now); why != nil {
 		return nil, refusedAtOnce(why)
 	}
 

@@ -52,6 +52,11 @@ type window struct {
 	inForceUntil time.Time    // And for as long as any call waits.
 	attemptTime  atomic.Int64 // How long the latest attempt took, as a time.Duration.
 
+	// A leader may hold or refuse only writes, for lack of a standby or of disk space. So reads need places only while
+	// they have their part in shrinking the window.
+	holdsReads   atomic.Bool
+	readShrunkAt time.Time
+
 	resting  float64 // The places that refused attempts still keep. They hold up only the tags that were refused.
 	restedAt time.Time
 
@@ -63,8 +68,13 @@ type window struct {
 // successor returns the window for the range's next leader. That is not held to the pace of the last, but nor is it sent
 // the whole line at once, only to refuse most of it.
 func (w *window) successor(now time.Time) *window {
-	return &window{created: now, limit: max(w.limit, freshLimit), inForceUntil: now.Add(windowMemory)}
+	next := &window{created: now, limit: max(w.limit, freshLimit), inForceUntil: now.Add(windowMemory), readShrunkAt: w.readShrunkAt}
+	next.holdsReads.Store(w.holdsReads.Load())
+	return next
 }
+
+// holds reports whether a call needs a place. w may be nil.
+func (w *window) holds(writes bool) bool { return w != nil && (writes || w.holdsReads.Load()) }
 
 func (w *window) lines() [2]*line { return [...]*line{&w.interactive, &w.bulk} }
 
@@ -120,11 +130,11 @@ func (w *window) give(c *call) {
 }
 
 // refused records that the leader refused an attempt.
-func (w *window) refused(position keyspace.Position, now time.Time) {
-	w.shrink(limitLoss, now.Add(windowMemory))
+func (w *window) refused(c *call, now time.Time) {
+	w.shrink(c, limitLoss, windowMemory, now)
 	w.rest(now)
 	w.resting = min(w.resting+1, w.limit)
-	w.refusedUntil[bucketOf(position)].Store(int64(now.Sub(w.created) + refusalMemory))
+	w.refusedUntil[bucketOf(c.position)].Store(int64(now.Sub(w.created) + refusalMemory))
 }
 
 func (w *window) wasRefused(bucket uint8, now time.Time) bool {
@@ -139,23 +149,34 @@ func (w *window) ahead(l *line, position keyspace.Position, now time.Time) int64
 	return l.ahead(position)
 }
 
-// timedOut records that an attempt had no answer for so long. It is still in some queue, which drains only if little is
+// timedOut records that an attempt had no answer. It is still in some queue, which drains only if little is
 // added. The next attempts may take as long to fail.
-func (w *window) timedOut(after time.Duration, now time.Time) {
-	w.shrink(1, now.Add(after+windowMemory))
+func (w *window) timedOut(c *call, now time.Time) {
+	after := now.Sub(c.sentAt)
+	w.shrink(c, 1, after+windowMemory, now)
 	w.attemptTime.Store(max(w.attemptTime.Load(), int64(after)))
 }
 
-func (w *window) shrink(by float64, inForceUntil time.Time) {
+func (w *window) shrink(c *call, by float64, memory time.Duration, now time.Time) {
 	w.limit = max(w.limit-by, minLimit)
-	w.inForceUntil = later(w.inForceUntil, inForceUntil)
+	w.inForceUntil = later(w.inForceUntil, now.Add(memory))
+	if !c.attempts.writes {
+		w.readShrunkAt = now
+	}
+	w.holdsReads.Store(now.Sub(w.readShrunkAt) < memory)
 }
 
-// answered records that the leader ran an attempt. A limit that is far from being reached has not been tested, so it does
-// not rise. Nor does it for an answer that has come too late.
+// answered records that the leader ran an attempt that had a place. An answer that has come too late shows no room.
 func (w *window) answered(took time.Duration, inFlight int, inTime bool) {
 	w.attemptTime.Store(int64(took))
-	if inTime && w.limit < float64(2*(inFlight+w.waiting())) {
+	if inTime {
+		w.grow(inFlight)
+	}
+}
+
+// grow leaves alone a limit that is far from being reached, since that has not been tested.
+func (w *window) grow(inFlight int) {
+	if w.limit < float64(2*(inFlight+w.waiting())) {
 		w.limit += limitGain
 	}
 }

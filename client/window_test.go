@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -145,5 +146,32 @@ func TestANewLeaderIsNeitherSentAWholeLineAtOnceNorHeldToTheOldPace(t *testing.T
 		writes.mustSucceed(t)
 		wantAtMost(t, "calls sent before the first answer", atOnce, backlog/10)
 		wantAtMost(t, "the time to serve them all", writes.last.Sub(first), 100*time.Millisecond)
+	})
+}
+
+// A durable table whose standby is dead holds as many writes as it may, and refuses the rest. It still answers reads at once.
+func TestWritesThatAreHeldKeepNoReadWaiting(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: time.Second})
+		writes := 0
+		f.script("a", func(cmd kv.Command, run func() *kv.Result) *kv.Result {
+			if !cmd.Writes() {
+				return run()
+			}
+			if writes++; writes%2 == 0 {
+				return new(refusal)
+			}
+			return nil
+		})
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		writers.Go(func() { new(callerLoop).offer(t, table, "k", 10, 3*time.Second) })
+		for range 300 {
+			began := time.Now()
+			_, err := table.Get(t.Context(), "k")
+			want(t, "error", err, nil)
+			wantAtMost(t, "the time that a read took", time.Since(began), maxBatchDelay)
+			time.Sleep(10 * time.Millisecond)
+		}
 	})
 }

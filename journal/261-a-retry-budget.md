@@ -1,5 +1,7 @@
 # A retry budget
 
+> **Replaced** by [8201](8201-a-window-and-a-forecast.md).
+
 **Problem.** The Go client met `overloaded` by holding back the whole range, and retrying until the deadline. Offered twice a cell's
 capacity, everything then waited until it was about to time out. And one hot item stopped every other key of its range.
 

@@ -1,6 +1,6 @@
 # A client that is offered too much
 
-2027-01-01. Current. It extends [261](261-a-retry-budget.md), and [692](692-why-an-overloaded-client-collapsed.md) changes its bounds on the run queue. Commits: `f6b020d` (the throttle), `b358a50` (late answers), and
+2027-01-01. Mostly replaced by [8201](8201-a-window-and-a-forecast.md). It extends [261](261-a-retry-budget.md), and [692](692-why-an-overloaded-client-collapsed.md) changes its bounds on the run queue. Commits: `f6b020d` (the throttle), `b358a50` (late answers), and
 "client: limit pending calls while the Go scheduler's run queue stays long". `3f0f52e` is the client without that last commit.
 
 ```sh
