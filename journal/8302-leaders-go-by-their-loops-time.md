@@ -45,7 +45,19 @@ One run of three minutes each, at 1,200,000 writes/s. **The second also had larg
 The hot item's range was refused so much in the first seconds that its tag no longer seemed to fill it. It was handed from a node that could serve 150,000 calls a second at 68% to one that was full at 130,000, and stayed there for 44 s.
 So a range now also samples the calls that its shedder turns away, and a tag with more than `--split-load` anchors its range whatever its share.
 
+## Standbys stay
+In that run, 116 hand-overs of standbys' ranges each held up a whole stream for about 1.5 s. They also gave little relief. A node that led only a standby of 40,000 rows a second was as busy as one with 12,000 calls, so it looked fast, was handed more, and gave it back.
+A streamed row now counts as a third of a command in a loop's time. A standby is split or handed over only by a loop that is 80% busy, or beside a hot tag, and after the node's other ranges.
+
+| In 100 seeded runs of three minutes, with speeds that wander | Hand-overs | Of standbys | Seconds with a loop over 82% |
+| --- | --- | --- | --- |
+| Neither change | 133 | 0 | 307 |
+| A row counts a third | 95 | 20 | 285 |
+| **That, and standbys stay** | 86 | 3 | 285 |
+
+The model begins with its leaders spread, and has no bursts of catching up, so it lacks most of the real hand-overs of standbys.
+
 ## What remains
 - The estimate cannot tell that a peer would serve a hot tag faster. A hot tag's calls are cheap, so its leader always looks fast.
-- Each copyset still has a hand-over about every 30 s, as its machines' speeds wander, and that of a standby's range holds up its stream.
+- In that run each copyset had a hand-over about every 30 s, as its machines' speeds wandered.
 - A failed leader's successors are chosen without regard to load, so a hot tag's leader can be given ranges for some seconds.

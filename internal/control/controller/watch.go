@@ -47,6 +47,7 @@ type watch struct {
 	largeBacklog  uint64
 	refusesWrites bool
 	stalled       bool
+	streamed      bool // It outlasts a leader, whose counts begin at zero.
 }
 
 // A lag is a time during which every status report showed a replica behind.
@@ -254,6 +255,9 @@ func (w *watch) measure(now time.Time, s *cell.ReplicaStatusReport, policy place
 	w.largeBacklog = s.LargeBacklog
 	w.refusesWrites = s.RefusesWrites
 	w.stalled = s.Stalled
+	if s.Streamed != s.Commands {
+		w.streamed = s.Streamed > s.Commands
+	}
 	w.meter.read(now, s, policy.SteadyAfter)
 	w.glance.read(now, s, capacity.Window)
 	for i := range w.lags {
@@ -302,7 +306,7 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 
 func (ws *watches) view(now time.Time, w *watch, r cell.Range, h *health) placement.Range {
 	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, w, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
-	view.LargeBacklog = w.largeBacklog
+	view.LargeBacklog, view.Streamed = w.largeBacklog, w.streamed
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle, view.TopTag = w.meter.age, w.meter.load, w.meter.middle, w.meter.topTag
 		view.RecentLoad = w.recentLoad(ws.policy)

@@ -56,6 +56,11 @@ func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded b
 // relieveLeader splits a range that has most of a copyset's load, and hands over those that would even the load out.
 func (r *round) relieveLeader(set *copyset, from cell.NodeID, loads map[cell.NodeID]int) {
 	led := slices.DeleteFunc(slices.Clone(set.ranges), func(rng *Range) bool { return rng.Leader != from })
+	if !r.mustShedStandbys(set, from, loads[from]) {
+		if led = slices.DeleteFunc(led, (*Range).isStandby); len(led) == 0 {
+			return
+		}
+	}
 	slices.SortStableFunc(led, func(a, b *Range) int { return cmp.Compare(b.RecentLoad, a.RecentLoad) })
 	if busiest, shared := led[0], r.withoutHotTags(set); !r.isRegrouping(busiest) && r.isWorthSplitting(busiest, set, shared) {
 		r.orderSplit(busiest, splitPoint(busiest, shared), busiest.Settled()) // A surge cannot wait for a repair.
@@ -64,9 +69,10 @@ func (r *round) relieveLeader(set *copyset, from cell.NodeID, loads map[cell.Nod
 	if r.hotLoad(from) > 0 {
 		negligible = negligibleBesideHotTag
 	}
-	rest := set.sum(from, (*Range).offeredLoad)
+	slices.SortStableFunc(led, func(a, b *Range) int { return cmp.Compare(oneIf(a.isStandby()), oneIf(b.isStandby())) })
+	rest := (&copyset{ranges: led}).total((*Range).offeredLoad)
 	for _, rng := range led {
-		if rest*negligible < loads[from] {
+		if rest*negligible < loads[from] || rng.isStandby() && !r.mustShedStandbys(set, from, loads[from]) {
 			break
 		}
 		rest -= rng.offeredLoad()
@@ -89,6 +95,7 @@ func (r *round) relieveLeader(set *copyset, from cell.NodeID, loads map[cell.Nod
 func (r *round) shift(rng *Range, to cell.NodeID, loads map[cell.NodeID]int) {
 	r.handOver(rng, to)
 	r.shifted[rng.ID] = r.now
+	r.moveDiscount(rng, to)
 	loads[rng.Leader] -= rng.offeredLoad()
 	loads[to] += rng.offeredLoad()
 }

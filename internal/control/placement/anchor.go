@@ -29,6 +29,23 @@ const busyReceiverShare = 10
 // runsStreams reports whether a receiver or a keeper is at work on a range's leader.
 func (r *Range) runsStreams() bool { return r.Bounds.Table == fleet.StreamTable && r.peakLoad() > 0 }
 
+func (r *Range) isStandby() bool { return r.Streamed && r.Bounds.Table != fleet.StreamTable }
+
+// mustShedStandbys reports whether a leader with some load may split or hand over the ranges that streams write to. Each such
+// change holds up a whole stream for a second, and frees little of the leader's time.
+func (r *round) mustShedStandbys(set *copyset, id cell.NodeID, load int) bool {
+	n := r.node(id)
+	switch loop, known := r.loops[id]; {
+	case r.hotLoad(id) > 0:
+		return true
+	case known:
+		return loop.percent(load) >= fullLoop
+	case n.LoopPercent > 0 && n.LoopPercent < fullLoop:
+		return false
+	}
+	return set.sum(id, func(rng *Range) int { return oneIf(rng.isStandby()) * rng.RecentLoad }) > r.loadLimit(set)
+}
+
 // hasHotTag reports whether one tag has so much of a range's load that its leader should have no other work. No split could
 // relieve that leader if the tag became still more popular.
 //

@@ -135,3 +135,18 @@ func TestABusyTagStaysThoughOverloadHoldsItToHalfOfItsRange(t *testing.T) {
 	v.Nodes[0].Refused = 100_000
 	wantLeaders(t, planner, 0, v, 1, 2, 3)
 }
+
+func TestAStandbyStaysAndItsNeighborsLeave(t *testing.T) {
+	v := ledByOne(45_000, 40_000, 40_000)
+	v.Ranges[0].Streamed = true
+	wantLeaders(t, newPlanner(), 0, v, 1, 2, 3)
+}
+
+func TestStandbysThatAreCatchingUpStayUntilTheirLeadersLoopIsFull(t *testing.T) {
+	for percent, want := range map[int][]cell.NodeID{60: {1, 1}, 90: {2, 1}} {
+		v := ledByOne(60_000, 60_000)
+		v.Ranges[0].Streamed, v.Ranges[1].Streamed, v.Nodes[0].LoopPercent = true, true, percent
+		v.Ranges[0].Age, v.Ranges[1].Age = 2*time.Second, 2*time.Second
+		wantLeaders(t, newPlanner(), 0, v, want...)
+	}
+}

@@ -27,6 +27,9 @@ const (
 	// followerShare is how many times more a command costs its leader's loop than each replica's.
 	followerShare = 6
 
+	// streamedShare is how many times more a command costs its leader's loop than a row that a stream brings.
+	streamedShare = 3
+
 	// A speed is an average over about speedMemory, because compactions and neighbors come and go.
 	speedMemory = 8 * time.Second
 	speedLasts  = time.Minute
@@ -42,20 +45,38 @@ type speed struct {
 // A loopTime estimates how busy one node's loop is, or would be.
 type loopTime struct {
 	speed
-	following int // The cost of its replicas, in commands.
+	offset int // In commands: the cost of its replicas, less the discounts of the ranges that it leads.
 }
 
 // percent returns the loop's busy time while it leads some load.
-func (l loopTime) percent(led int) int { return l.percentOf(led + l.following) }
+func (l loopTime) percent(led int) int { return l.percentOf(led + l.offset) }
 
 func (l loopTime) percentOf(load int) int { return int(l.percentPerCommand * float64(load)) }
+
+// discount returns by how much a range's load overstates its cost to its leader's loop.
+func (r *Range) discount() int {
+	return oneIf(r.Streamed) * (r.RecentLoad - r.RecentLoad/streamedShare)
+}
+
+// moveDiscount follows a hand-over that has just been ordered.
+func (r *round) moveDiscount(rng *Range, to cell.NodeID) {
+	for id, change := range map[cell.NodeID]int{rng.Leader: rng.discount(), to: -rng.discount()} {
+		if loop, known := r.loops[id]; known {
+			loop.offset += change
+			r.loops[id] = loop
+		}
+	}
+}
 
 // learnSpeeds sets r.loops for the nodes whose speed is known at about their present load. A light load says nothing of
 // speed, because a loop spends its spare time on smaller batches.
 func (r *round) learnSpeeds(sets []*copyset, served map[cell.NodeID]int) {
 	maps.DeleteFunc(r.speeds, func(_ cell.NodeID, s speed) bool { return r.now.Sub(s.at) >= speedLasts })
-	held, changing := map[cell.NodeID]int{}, map[cell.NodeID]bool{}
+	held, discounts, changing := map[cell.NodeID]int{}, map[cell.NodeID]int{}, map[cell.NodeID]bool{}
 	for _, set := range sets {
+		for _, rng := range set.ranges {
+			discounts[r.leaderToBe(rng)] += rng.discount()
+		}
 		total := set.total((*Range).recentLoad)
 		// The loads and the busy times are of windows that begin at different moments.
 		young := set.total(func(rng *Range) int { return oneIf(rng.Age < 2*capacity.Window) })
@@ -66,10 +87,11 @@ func (r *round) learnSpeeds(sets []*copyset, served map[cell.NodeID]int) {
 	}
 	r.loops = map[cell.NodeID]loopTime{}
 	for id, load := range held {
+		offset := load/followerShare - discounts[id]
 		s, known := r.speeds[id]
 		known = known && load <= 2*s.held
 		if busy := r.node(id).LoopPercent; busy > 0 && load > r.policy.SplitLoad && !changing[id] {
-			latest, weight := float64(busy)/float64(served[id]+load/followerShare), 1.0
+			latest, weight := float64(busy)/float64(served[id]+offset), 1.0
 			if known {
 				weight = min(max(r.now.Sub(s.at), 0), capacity.Window).Seconds() / speedMemory.Seconds()
 			}
@@ -77,7 +99,7 @@ func (r *round) learnSpeeds(sets []*copyset, served map[cell.NodeID]int) {
 			r.speeds[id] = s
 		}
 		if known {
-			r.loops[id] = loopTime{s, load / followerShare}
+			r.loops[id] = loopTime{s, offset}
 		}
 	}
 }
@@ -98,12 +120,12 @@ func (r *round) wouldGain(rng *Range, to cell.NodeID, loads map[cell.NodeID]int)
 		headroom /= 4 // The giver's clients are suffering now.
 	}
 	takerLoad := loads[to] + headroom
-	takerPercent = taker.percent(takerLoad + load)
+	takerPercent = taker.percent(takerLoad + load - rng.discount())
 
 	// Such a hand-over clearly lowers the sum of the squares of the loads, so none is undone.
 	gap := loads[from] - takerLoad
 	evensCommands := 2*gap >= 3*load && 5*gap >= loads[from]
-	evensTime := takerPercent <= giverPercent-clearGain && giver.percentOf(load) >= leastGain
+	evensTime := takerPercent <= giverPercent-clearGain && giver.percentOf(load-rng.discount()) >= leastGain
 	knowsBoth := knowsGiver && knowsTaker
 	switch {
 	case r.isAnchored(rng):

@@ -20,7 +20,9 @@ type machines struct {
 func (m *machines) busy(id cell.NodeID) float64 {
 	led, held := 0, 0
 	for _, r := range m.Ranges {
-		if held += r.Load; r.Leader == id {
+		if held += r.Load; r.Leader == id && r.Streamed {
+			led += r.Load / 4
+		} else if r.Leader == id {
 			led += r.Load
 		}
 	}
@@ -88,5 +90,36 @@ func TestAHotTagLeavesOnlyAFullLoopForAMuchFasterOne(t *testing.T) {
 		if m.run(newPlanner(), rand.New(rand.NewPCG(1, 0)), 0, 300); (m.handovers > 0) != c.moves || m.handovers > 1 {
 			t.Errorf("with %+v, there were %d hand-overs", c, m.handovers)
 		}
+	}
+}
+
+func TestFewLeadersAndFewerStandbysMoveWhileMachinesSpeedsWander(t *testing.T) {
+	const seeds = 100
+	handovers, ofStandbys := 0, 0
+	for seed := range uint64(seeds) {
+		planner, random := newPlanner(), rand.New(rand.NewPCG(seed, 0))
+		m := machines{View: ledByOne(27_000, 27_000, 26_000, 40_000)}
+		for i, leader := range []cell.NodeID{1, 2, 2, 3} {
+			m.Ranges[i].Leader = leader
+		}
+		standby := &m.Ranges[3]
+		standby.Streamed = true
+		var usual [3]float64
+		for i := range usual {
+			usual[i] = 0.55 + 0.6*random.Float64()
+		}
+		for second := range 180 {
+			for i := 0; second%15 == 0 && i < len(usual); i++ {
+				m.costs[i] = usual[i] * (0.85 + 0.3*random.Float64())
+			}
+			leader := standby.Leader
+			if m.run(planner, random, second, second+1); standby.Leader != leader {
+				ofStandbys++
+			}
+		}
+		handovers += m.handovers
+	}
+	if handovers > seeds || ofStandbys > seeds/10 {
+		t.Errorf("%d runs had %d hand-overs, and %d were of standbys", seeds, handovers, ofStandbys)
 	}
 }

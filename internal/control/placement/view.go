@@ -126,6 +126,8 @@ type Range struct {
 	RecentLoad    int
 	HasRecentLoad bool
 
+	Streamed bool // Most of its work has been for streams.
+
 	estimatedAsMany bool // RecentLoad is an estimate, by which no one tag fills the range. It may have no LoadMiddle yet.
 	refused         int  // Its estimated part of its leader's Node.Refused.
 
