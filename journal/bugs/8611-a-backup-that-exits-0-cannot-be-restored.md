@@ -4,7 +4,7 @@
 
 | Bug | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| review-7201: every increment after a stopped one is broken | It deleted its files while its manifest was on the way. Later ones read only manifests. | Nothing is deleted once a manifest is sent. A backup that would build on a missing file copies in full. | `TestSeedsOfBackupsThatArePausedStoppedAndRepeated`, `TestABackupSaysThatTheLastOneLacksAFile` |
+| review-7201: every increment after a stopped one is broken | It deleted its files while its manifest was on the way. Later ones read only manifests. | Nothing is deleted once a manifest is sent. A backup that would build on a missing file copies in full. | `TestSeedsOfBackupsThatArePausedStoppedAndRepeated`, `TestABackupBuildsOnNoFileThatIsMissingOrDamaged` |
 | shown-4: the same, by a late file | The number and the names were used again. | Neither is. | Those seeds |
 | A paused backup is hidden by a later one | Neither looked for the other. | It exits 4. | Those seeds |
 | user-1: a restore has another fleet's tables | A chain had no owner. | The manifest names its fleet. | `TestAChainBelongsToOneFleet` |

@@ -17,7 +17,7 @@ The node checked the caller's role, and then believed the date and the address i
 
 ## The fix
 
-- **The date.** A node passes a mark on only if its cell time, or a clock that some range has reported through it, has reached that date. Otherwise it answers `missed`.
+- **The date** (since [changed](8615-what-a-test-of-the-backup-fixes-found.md))**.** A node passes a mark on only if its cell time, or a clock that some range has reported through it, has reached that date. Otherwise it answers `missed`.
   An honest backup reads every clock just before it marks, and reads them again after `missed`, so no format changes.
 - **The address.** For the role `backup`, a node uploads only to an origin in its `--backup-storage`. If it refuses, the command uploads that piece itself.
 

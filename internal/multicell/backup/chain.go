@@ -20,6 +20,10 @@ const (
 
 	// latestFile has the number of a backup that was finished. Without it, the loss of the last one would not show.
 	latestFile = "latest"
+
+	// A late write can put an earlier number back in that file. So each increment also leaves a file beside its folder, with
+	// this ending. Those count only while latestFile exists, which an operator removes to go back.
+	finishedEnding = ".finished"
 )
 
 // A Link names a backup of a chain.
@@ -39,16 +43,31 @@ func linkIn(root Store, number int) Store {
 }
 
 // linkNumbers returns the numbers of the increments that have been begun, highest first.
-func linkNumbers(ctx context.Context, root Store) (numbers []int, _ error) {
+func linkNumbers(ctx context.Context, root Store) ([]int, error) {
+	numbers, _, err := listLinks(ctx, root)
+	return numbers, err
+}
+
+// listLinks also returns the highest number that is marked as finished.
+func listLinks(ctx context.Context, root Store) (numbers []int, finished int, _ error) {
 	names, err := root.within(incrementsFolder).list(ctx)
 	for _, name := range names {
-		if number, err := strconv.Atoi(name); err == nil && number > 0 {
-			numbers = append(numbers, number)
+		digits, isMark := strings.CutSuffix(name, finishedEnding)
+		if number, err := strconv.Atoi(digits); err == nil && number > 0 {
+			if numbers = append(numbers, number); isMark {
+				finished = max(finished, number)
+			}
 		}
 	}
 	slices.Sort(numbers)
 	slices.Reverse(numbers)
-	return numbers, err
+	return slices.Compact(numbers), finished, err
+}
+
+// noteFinished lets the loss of an increment show.
+func noteFinished(ctx context.Context, root Store, number int) error {
+	mark := fmt.Sprintf("%s/%06d%s", incrementsFolder, number, finishedEnding)
+	return errors.Join(root.write(ctx, mark, nil), root.write(ctx, latestFile, fmt.Appendln(nil, number)))
 }
 
 // errNoLink is in the error of loadChain if no backup of the store was ever finished.
@@ -60,9 +79,12 @@ func loadChain(ctx context.Context, root Store) (chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	numbers, err := linkNumbers(ctx, root)
+	numbers, finished, err := listLinks(ctx, root)
 	if err != nil {
 		return nil, err
+	}
+	if latest > 0 {
+		latest = max(latest, finished)
 	}
 	for _, number := range append(numbers, 0) {
 		if number < latest {

@@ -102,17 +102,55 @@ func TestAnIncrementThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 	}
 }
 
-func TestABackupSaysThatTheLastOneLacksAFile(t *testing.T) {
-	dir, notices := Folder(t.TempDir()), ""
-	must(t, addTo(t.Context(), dir, fleetWithRows("shop", 1)))
-	must(t, os.Remove(dir.path(fileName(0))))
-	_, err := Create(t.Context(), fleetWithRows("shop", 2), dir, Options{Incremental: true, Progress: quiet.Progress, Notice: func(text string) { notices += text }})
-	if err != nil || !strings.Contains(notices, "full backup, because the last one cannot be restored") {
-		t.Errorf("the backup gave %v, and said %q", err, notices)
+func flipABit(path string) error {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
 	}
-	m, err := OpenMoment(t.Context(), dir, quiet)
+	contents[len(contents)/2] ^= 1
+	return os.WriteFile(path, contents, 0o600)
+}
+
+func TestABackupBuildsOnNoFileThatIsMissingOrDamaged(t *testing.T) {
+	for _, spoil := range []func(string) error{os.Remove, flipABit} {
+		dir, notices := Folder(t.TempDir()), ""
+		must(t, addTo(t.Context(), dir, fleetWithRows("shop", 1)))
+		must(t, spoil(dir.path(fileName(0))))
+		_, err := Create(t.Context(), fleetWithRows("shop", 2), dir, Options{Incremental: true, Progress: quiet.Progress, Notice: func(text string) { notices += text }})
+		if err != nil || !strings.Contains(notices, "full backup, because the last one cannot be restored") {
+			t.Errorf("the backup gave %v, and said %q", err, notices)
+		}
+		m, err := OpenMoment(t.Context(), dir, quiet)
+		must(t, err)
+		m.Close()
+	}
+}
+
+func TestIncrementsReadAllOfALargeBackupInTurn(t *testing.T) {
+	for i := range 2 {
+		dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
+		must(t, flipABit(filepath.Join(dir, fileName(i))))
+		c, err := loadChain(t.Context(), Folder(dir))
+		must(t, err)
+		if a, b := c.scrub(t.Context(), 7, 1), c.scrub(t.Context(), 8, 1); hasCode(a, CodeDamaged) == hasCode(b, CodeDamaged) {
+			t.Errorf("two turns gave %v and %v", a, b)
+		}
+	}
+}
+
+func TestTheLossOfAnIncrementShowsThoughAnEarlierOneWroteLast(t *testing.T) {
+	dir := Folder(t.TempDir())
+	for rows := range 3 {
+		must(t, addTo(t.Context(), dir, fleetWithRows("shop", 1+rows)))
+	}
+	must(t, errors.Join(noteFinished(t.Context(), dir, 1), os.RemoveAll(linkIn(dir, 2).String())))
+	if _, err := Verify(t.Context(), dir, quiet); !hasCode(err, CodeIncomplete) {
+		t.Errorf("the verification gave %v", err)
+	}
+	must(t, os.Remove(dir.path(latestFile))) // As the error advises.
+	must(t, addTo(t.Context(), dir, fleetWithRows("shop", 4)))
+	_, err := Verify(t.Context(), dir, quiet)
 	must(t, err)
-	m.Close()
 }
 
 func TestWhatAnInterruptedCreationLeftOfAnInventoryIsNotRestored(t *testing.T) {

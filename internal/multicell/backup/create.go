@@ -41,7 +41,7 @@ func Create(ctx context.Context, f Fleet, root Store, o Options) (*Manifest, err
 		feeds.explain(m, o.Notice)
 	}
 	if m.number > 0 {
-		if err := root.write(ctx, latestFile, fmt.Appendln(nil, m.number)); err != nil {
+		if err := noteFinished(ctx, root, m.number); err != nil {
 			o.Notice(fmt.Sprintf("The backup is whole, but if it were lost that would not show: %v.", err))
 		}
 	}
@@ -56,7 +56,11 @@ func fill(ctx context.Context, next *nextLink, m *Manifest, feeds *follower, o O
 	previous := next.previous()
 	if previous != nil {
 		m.Previous = &Link{Number: previous.number, ID: previous.ID}
-		switch err := next.earlier.checkRestorable(ctx, previous.Tables); {
+		err := next.earlier.checkRestorable(ctx, previous.Tables)
+		if err == nil {
+			err = next.earlier.scrub(ctx, next.number, scrubSize)
+		}
+		switch {
 		case err == nil:
 			feeds.previous = previous
 		case hasCode(err, CodeIncomplete) || hasCode(err, CodeDamaged):

@@ -139,6 +139,11 @@ func (c *cut) release(ctx context.Context) {
 	_ = stepInEveryRange(ctx, c.fleet, c.parts, eval.Step{Verb: eval.Release, Backup: c.backup})
 }
 
+// LookAtEveryRange has each range that can be reached report its clock.
+func LookAtEveryRange(ctx context.Context, f Fleet, l Layout) {
+	_ = stepInEveryRange(ctx, f, l.Parts, eval.Step{Verb: eval.Look})
+}
+
 // stepInEveryRange does not let one part's trouble keep the step from the others.
 func stepInEveryRange(ctx context.Context, f Fleet, parts []Part, s eval.Step) error {
 	failures := make([]error, len(parts))

@@ -2,6 +2,9 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
 	"maps"
 	"path"
 	"slices"
@@ -14,20 +17,33 @@ const listsAtOnce = 16
 // checkRestorable fails unless the chain's last backup has all that a restore of some of its tables reads. It lists the files,
 // and reads none. A backup asks it before it is finished, and a verification and a restore before they read.
 func (c chain) checkRestorable(ctx context.Context, tables []adminapi.TableSpec) error {
-	needed := make([]map[string]int64, len(c)) // The sizes of each backup's files.
-	for i := range needed {
-		needed[i] = map[string]int64{}
-	}
-	for table := range storedTables(tables) {
-		first, err := c.lastCopyOf(table)
-		if err != nil {
-			return err
-		}
-		for i := first; i < len(c); i++ {
-			c[i].noteFiles(table, needed[i])
-		}
+	needed, err := c.filesOf(tables)
+	if err != nil {
+		return err
 	}
 	return each(ctx, len(c), listsAtOnce, func(ctx context.Context, i int) error { return checkFiles(ctx, c[i].store, needed[i]) })
+}
+
+// A neededFile is what a manifest says of a file of any kind.
+type neededFile struct {
+	store        Store
+	name, sha256 string
+	size         int64
+}
+
+// filesOf returns, for each backup, the files that a restore of some of the last one's tables reads.
+func (c chain) filesOf(tables []adminapi.TableSpec) ([][]neededFile, error) {
+	needed := make([][]neededFile, len(c))
+	for _, table := range slices.Sorted(maps.Keys(storedTables(tables))) {
+		first, err := c.lastCopyOf(table)
+		if err != nil {
+			return nil, err
+		}
+		for i := first; i < len(c); i++ {
+			needed[i] = append(needed[i], c[i].filesOf(table)...)
+		}
+	}
+	return needed, nil
 }
 
 // lastCopyOf returns the place of the last backup that has a stored table's rows. The later ones have its changes.
@@ -41,20 +57,21 @@ func (c chain) lastCopyOf(table string) (int, error) {
 	return i, nil
 }
 
-func (m *Manifest) noteFiles(table string, sizes map[string]int64) {
+func (m *Manifest) filesOf(table string) (files []neededFile) {
 	for _, f := range m.Files {
 		if f.Table == table {
-			sizes[f.Name] = f.Size
+			files = append(files, neededFile{m.store, f.Name, f.SHA256, f.Size})
 		}
 	}
 	for _, f := range m.changeFiles(table) {
 		if f.Dropped == nil {
-			sizes[f.Name] = f.Size
+			files = append(files, neededFile{m.store, f.Name, f.SHA256, f.Size})
 		}
 	}
+	return files
 }
 
-func checkFiles(ctx context.Context, store Store, needed map[string]int64) error {
+func checkFiles(ctx context.Context, store Store, needed []neededFile) error {
 	if len(needed) == 0 {
 		return nil
 	}
@@ -62,13 +79,55 @@ func checkFiles(ctx context.Context, store Store, needed map[string]int64) error
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(needed)) {
-		switch size, exists := found[path.Base(name)]; {
+	for _, f := range needed {
+		switch size, exists := found[path.Base(f.name)]; {
 		case !exists:
-			return errMissing(store, name)
-		case size != needed[name]:
-			return damaged(store.String()+"/"+name, "it has %d bytes, and should have %d", size, needed[name])
+			return errMissing(store, f.name)
+		case size != f.size:
+			return damaged(store.String()+"/"+f.name, "it has %d bytes, and should have %d", size, f.size)
 		}
+	}
+	return nil
+}
+
+// An increment reads about so much of what it builds on. To read terabytes would cost as much as a full backup.
+const (
+	scrubSize     = 256 << 20
+	leastScrubbed = 256 << 10 // What a file counts for, however small it is.
+)
+
+// scrub checks the contents of the files that the last backup needs. If they have more than some size, it checks one share of
+// them, and the next share in the next turn.
+func (c chain) scrub(ctx context.Context, turn int, size int64) error {
+	needed, err := c.filesOf(c[len(c)-1].Tables)
+	if err != nil {
+		return err
+	}
+	shares, offset := [][]neededFile{nil}, int64(0)
+	for _, f := range slices.Concat(needed...) {
+		if offset >= size {
+			shares, offset = append(shares, nil), 0
+		}
+		if f.size > 0 {
+			shares[len(shares)-1], offset = append(shares[len(shares)-1], f), offset+max(f.size, leastScrubbed)
+		}
+	}
+	share := shares[turn%len(shares)]
+	return each(ctx, len(share), listsAtOnce, func(ctx context.Context, i int) error { return share[i].checkSum(ctx) })
+}
+
+func (f neededFile) checkSum(ctx context.Context) error {
+	file, err := f.store.open(ctx, f.name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	if _, err := io.Copy(sum, file); err != nil {
+		return err
+	}
+	if hex.EncodeToString(sum.Sum(nil)) != f.sha256 {
+		return damaged(f.store.String()+"/"+f.name, "its checksum does not match")
 	}
 	return nil
 }

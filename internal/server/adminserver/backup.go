@@ -57,14 +57,17 @@ func (d *Server) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, 
 	if err != nil {
 		return l, err
 	}
-	if d.alone() {
-		l, err = d.cellLayout(ctx)
-	} else {
-		l, err = d.fleetLayout(ctx)
-	}
+	l, err = d.tableLayout(ctx)
 	l.Restoring, l.LastRestored, l.LastRun = restores.Backup, restores.LastRestored, restores.Run
 	l.Protocol = release.Own().Active
 	return l, err
+}
+
+func (d *Server) tableLayout(ctx context.Context) (backup.Layout, error) {
+	if d.alone() {
+		return d.cellLayout(ctx)
+	}
+	return d.fleetLayout(ctx)
 }
 
 func (d *Server) cellLayout(ctx context.Context) (backup.Layout, error) {
@@ -137,8 +140,8 @@ func (d *Server) step(ctx context.Context, req backup.StepRequest) (reply backup
 	if req.Restores() && !access.From(ctx).May(adminapi.NeedAdmin) {
 		return reply, adminapi.Errorf(adminapi.Refused, kv.Forbidden.String(), "only an admin may restore a backup")
 	}
-	if req.Step.Verb == eval.Mark && !d.knowsClock(req.Step.AtLeast) {
-		reply.Verdict = eval.Missed // An honest backup read the date through another node. It now reads the clocks through this one.
+	if req.Step.Verb == eval.Mark && !access.From(ctx).May(adminapi.NeedAdmin) && !d.vetMark(ctx, &req.Step) {
+		reply.Verdict = eval.Missed
 		return reply, nil
 	}
 	result, err := d.transfer(ctx, req.Cell, req.Step.Command(req.Rows))

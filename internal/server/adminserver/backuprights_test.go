@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -34,29 +36,39 @@ func withRole(ctx context.Context, role access.Role) context.Context {
 	return access.With(ctx, access.Grant{Roles: []access.Role{role}})
 }
 
+// A cellWithATable stands alone.
+type cellWithATable struct{ healthyCell }
+
+func (cellWithATable) Refresh(context.Context) (*cell.Map, error) {
+	return &cell.Map{Name: backedUp.Cell, Tables: []cell.Table{{ID: backedUp.Bounds.Table, Name: "orders"}}}, nil
+}
+
+// Each mark comes to a node that has seen no step before, as it may behind a load balancer.
 func TestAMarkRaisesAClockOnlyToADateThatTheFleetHasReached(t *testing.T) {
 	now := time.Now()
 	present, ahead := kv.TimestampOf(now), kv.TimestampOf(now.AddDate(1, 0, 0))
-	steps := 0
-	d := withOneRange(Config{Now: func() time.Time { return now }}, ahead, &steps)
-	expect := func(s eval.Step, want eval.Verdict) {
-		t.Helper()
-		before := steps
-		s.Bounds = backedUp.Bounds
-		reply, err := d.step(withRole(t.Context(), access.RoleBackup), backup.StepRequest{Cell: backedUp.Cell, Step: s})
-		if sent := steps > before; err != nil || reply.Verdict != want || sent != (want == eval.Done) {
-			t.Errorf("%+v got %q, %v, and reached the range: %v; want %q", s, reply.Verdict, err, sent, want)
+	const refused = -1
+	for asked, want := range map[kv.Timestamp]kv.Timestamp{
+		present: present, present.Add(time.Second): present, ahead: ahead, ahead + 1: ahead, ahead.Add(time.Minute): refused, kv.MaxTimestamp - 1: refused,
+	} {
+		mark := eval.Step{Verb: eval.Mark, Bounds: backedUp.Bounds, At: asked + 1, AtLeast: asked}
+		allowed := mark
+		allowed.AtLeast = want
+		d, marks := withOneRange(Config{Now: func() time.Time { return now }}, ahead, new(int)), 0
+		toRange := d.cfg.Transfer
+		d.cfg.Cell, d.cfg.Transfer = cellWithATable{}, func(ctx context.Context, cellName string, cmd kv.Command, timeout time.Duration) kv.Result {
+			if reflect.DeepEqual(cmd, allowed.Command(nil)) {
+				marks++
+			} else if !reflect.DeepEqual(cmd, eval.Step{Verb: eval.Look, Bounds: backedUp.Bounds}.Command(nil)) {
+				t.Errorf("for a mark of %d, the range got %+v", asked, cmd)
+			}
+			return toRange(ctx, cellName, cmd, timeout)
+		}
+		reply, err := d.step(withRole(t.Context(), access.RoleBackup), backup.StepRequest{Cell: backedUp.Cell, Step: mark})
+		if err != nil || (reply.Verdict == eval.Missed) != (want == refused) || (marks == 0) != (want == refused) {
+			t.Errorf("a mark of %d got %q, %v, and reached the range %d times", asked, reply.Verdict, err, marks)
 		}
 	}
-	mark := func(atLeast kv.Timestamp) eval.Step {
-		return eval.Step{Verb: eval.Mark, At: atLeast + 1, AtLeast: atLeast}
-	}
-	expect(mark(ahead), eval.Missed)
-	expect(eval.Step{Verb: eval.Look}, eval.Done)
-	expect(mark(present), eval.Done)
-	expect(mark(ahead), eval.Done)
-	expect(mark(ahead+1), eval.Missed)
-	expect(mark(kv.MaxTimestamp-1), eval.Missed)
 }
 
 func TestANodeUploadsOnlyToStorageThatAnAdminChose(t *testing.T) {

@@ -101,6 +101,8 @@ type Server struct {
 
 	highestClock kv.Timestamp // See knowsClock. It is guarded by mu too.
 
+	readingClocks sync.Mutex // See vetMark.
+
 	openShards sync.Map // By fleet.PlacedShard.Name: the loss epoch in which each was last found open.
 }
 
