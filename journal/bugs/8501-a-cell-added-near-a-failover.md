@@ -4,7 +4,7 @@
 - Status: fixed
 - Found by: independent tests of the operator's tools, and of fleets of several cells
 - Tests: those of `newshards_test.go` in `internal/multicell/directory`, where every test now checks each new map with `checkShards`
-- Found by a random generator: now, by `TestHastyGrowthSeeds` and `TestCellsAndInventoriesComeAmidFaults`
+- Found by a random generator: now. Without the fix, `TestHastyGrowthSeeds` opens a shard without its orders in 1 of its first 12 seeds.
 
 ## How they showed
 

@@ -44,12 +44,16 @@ func (sh *shop) loseWithOldKeeper(span fleet.Span, write func()) (old *site) {
 
 func (sh *shop) mustSellNoMug() {
 	sh.wait(5 * time.Second)
-	cart, err := sh.inv.Place(shopDriver{sh, sh.now + 10*time.Second}, sh.newID(), mugs(1), nil, false)
-	sh.must(err != nil, "P26: every mug was sold, and there is another order: %+v", cart)
+	for _, in := range sh.cells {
+		id := sh.newID()
+		id.Cell = in.name
+		cart, err := sh.inv.Place(shopDriver{sh, sh.now + 3*time.Second}, id, mugs(1), nil, false)
+		sh.must(err != nil, "P26: every mug was sold, and there is another order: %+v", cart)
+	}
 }
 
 func TestStoryAnItemsHomeThatMayHaveLostAGrantGivesOutNoUnitUntilARepair(t *testing.T) {
-	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+	tellOfShop(t, fleetOf(4), time.Hour, func(sh *shop) { // One cell has no part in the loss, so its shard stays open.
 		items := sh.spanOfMugs()
 		sh.cell = sh.site(items.Standby.Cell)
 		old := sh.loseWithOldKeeper(items, func() { sh.sell(shopStock, nil, false) })
