@@ -21,6 +21,7 @@ type model struct {
 
 	pause       func() time.Duration // If it is set, it says in each step how long the event loop now loses its processor.
 	pausedUntil time.Duration
+	machineBusy float64 // The share of its processors' time.
 	ranges      []*modelRange
 }
 
@@ -111,6 +112,7 @@ func (m *model) step() {
 	}
 	m.gate.SetCellTime(kv.Timestamp(m.now.Microseconds()))
 	m.gate.Advance(m.now)
+	m.gate.NoteMachineBusy(m.machineBusy)
 	for _, r := range m.ranges {
 		for _, a := range r.unseen {
 			r.queue.Push(a.request, &a.flow.cmd, a.position, a.flow.urgent)
