@@ -43,6 +43,9 @@ func (q *Queue[T]) limits() (batch, undecided Cost) {
 	case q.isBystander():
 		return max(w.batch(), bystanderBatch), max(w.size(), usualDepth*bystanderBatch)
 	}
+	if xv&2 != 0 && w.saturated() && q.Class == Own && q.habit.isKept() && !q.standing() {
+		return max(w.batch(), bystanderBatch), max(w.size(), w.rate*Cost(openHorizon.Seconds()))
+	}
 	return w.batch(), w.size()
 }
 
