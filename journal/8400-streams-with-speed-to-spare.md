@@ -41,7 +41,7 @@ With rounds from 50 ms it showed why divided streams were slow, which nobody had
 | Apply all that the receiver holds before dividing | Not built. That goes at the receiver's speed, while workers fetch it again at 60 to 230 MB/s. An early division drops only what has come since the last segment. |
 | Let a successor divide again at once | Built, and replaced by adoption. With rounds from 50 ms, a move put the stream about 2 s further behind. |
 | Run workers where their rows are, since those leaders move less | Not built. At the festival they moved as often: once in 70 s, against once in 60. |
-| Let a worker that has lost its range finish applying (`1a6826dd`) | Built, and not kept. The stream was 1.50 s behind after a move, and 1.48 without it. The new worker's connections take longer. |
+| Let a worker that has lost its range finish applying | At first rejected: a current stream was 1.50 s behind after a move, and 1.48 without it. That was the wrong case to measure; see below. |
 
 ## What each change gains
 
@@ -86,9 +86,16 @@ The first run of the festival with this code did not hold its lag, which was 10 
 - **The stated lag was far above the true one.** A worker failed about every 11 s in each stream, and took its samples with it. The stated lag then rose until the stream had reached that moment.
   The receiver now keeps samples for the whole span. In the model, a stream that was 3.3 s behind had stated 11.1 s.
 
+The second run had a wider valve and those samples. **Its lag was 1.6 s at the median and 24 s at p99, so the target of 2 s is missed.** Lag now drained, to between 0.5 and 1 s while leaders stayed put.
+But 116 workers failed in 180 s, nearly all because their range was handed over, and 14 receivers moved. In the first 30 s a stream had such a change every 3 s, and ran at about half the need.
+
+The model shows the same. A stream that is behind has large segments, and the receiver took 0.8 s to read and apply a failed worker's. So a worker that loses its range now finishes first.
+With rounds from 50 ms and a move every 4 s, a stream that had fallen to 9.7 s behind now comes back to 1.7. That has not run on separate machines.
+
 ## What remains
 
 - A stream is still as slow as its slowest range, segment by segment.
 - A division still drops what has been received and not cut. So does a new receiver of a span that has no workers.
 - A new receiver has no samples, so its stated lag still rises until it has caught up with its own start.
+- Each move of a standby's leader still stalls its whole stream for over a second. Only a worker that is not addressed by its range could outlast that.
 - A new worker waits 0.6 s for its connections. Only the range's followers could open them ahead.

@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
@@ -108,11 +109,17 @@ func (h *head) commitment(member progress) *commitment {
 	return &commitment{Segment: h.Segment, Serial: h.Serial, Watermark: h.Watermark, Complete: h.Complete, SealedIn: member.SealedIn}
 }
 
-// askWorker waits for an answer only as long as the worker answers its polls.
+// resignTimeout is how long a worker that no longer answers its polls has to finish applying. Most have only lost their range.
+const resignTimeout = time.Second
+
+// askWorker waits for an answer little longer than the worker answers its polls.
 func (r *receiver) askWorker(t *actor.Task, m *member, p *partition, req workerRequest) (news workerNews, err error) {
 	err = errNoWorker
 	call := t.Go(func(t *actor.Task) { news, err = r.call(t, p.storedPartition, req, workerTimeout) })
 	t.Until(actor.Forever, func() bool { return call.Ended() || p.failed })
+	if req.Commit != nil {
+		t.Until(resignTimeout, call.Ended)
+	}
 	if call.Stop(); err == nil {
 		r.hearWorker(t, m, p, &news)
 	}

@@ -21,7 +21,8 @@ type worker struct {
 	id     uint64
 	member *member
 	span   keyspace.Bounds // The whole of it, at the home.
-	task   *actor.Task
+
+	task, pulling *actor.Task
 
 	polledAt    time.Duration
 	clock       clockLog       // For its fresh.
@@ -209,15 +210,28 @@ func (d *ReceiverSet) startWorker(t *actor.Task, id, owner uint64, a *assignment
 	w.member = r.admit(w.task, a.Member)
 	r.members = []*member{w.member}
 	r.rouse(t)
-	w.task.Go(func(t *actor.Task) {
+	w.pulling = w.task.Go(func(t *actor.Task) {
 		if a.Received > baseWindow {
 			// If the window had to outlast that, it would close, and the link would seem narrow. See journal/6760.
 			(&connection{Home: a.Home, Bounds: a.Member.homeBounds()}).open(t)
 		}
 		r.pace.inherit(a.Received, t.Now())
 		r.keepPulling(t)
+		t.Sleep(actor.Forever)
 	})
 	return nil
+}
+
+// resign ends a worker that no call reaches any more. Its pulls would disturb those of its successor. But it finishes what it
+// has been asked, or the receiver would have to read its segment and apply it again.
+func (w *worker) resign() {
+	if !w.pulling.Ended() {
+		w.pulling.Stop()
+		w.task.Go(func(t *actor.Task) {
+			w.turns.Enter(t)
+			w.task.Stop()
+		})
+	}
 }
 
 func (w *worker) serve(t *actor.Task, req *workerRequest, news *workerNews) error {

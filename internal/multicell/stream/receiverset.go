@@ -116,7 +116,7 @@ func (d *ReceiverSet) Review() {
 	}
 	for _, w := range d.workers {
 		if !d.config.Leads(w.member.Bounds.Table, w.member.Bounds.First) {
-			w.task.Stop() // No call reaches it, and its pulls would disturb those of its successor.
+			w.resign()
 		}
 	}
 	d.keepers.review()

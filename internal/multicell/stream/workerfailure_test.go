@@ -55,6 +55,25 @@ func TestAWorkerThatFailsIsReplacedAlone(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatLosesItsRangeFinishesItsSegment(t *testing.T) {
+	m := newModelOfFourWorkers(t)
+	m.queueing = 100 * time.Millisecond
+	before, reads := m.workers(), 0
+	m.refuses = func(cmd kv.Command) bool {
+		if asksWorker(cmd, "commit") && cmd.Position() == 0 && slices.Equal(m.workers(), before) {
+			m.at(m.now+m.queueing/2, func() { m.moveLeader(0) })
+		}
+		if cmd.Ops[0].Kind == kv.Get && bytes.Contains(cmd.Ops[0].Key, []byte("part-")) {
+			reads++
+		}
+		return false
+	}
+	if m.run(2*time.Second, 5*busyRate); reads > 0 || slices.Equal(m.workers(), before) {
+		t.Errorf("the receiver read %d of its rows, and the workers %v have become %v", reads, before, m.workers())
+	}
+	m.mustCatchUp(t)
+}
+
 // A node's first pull waits for eight round trips: to connect to any node of the home, to ask who leads, and to connect again.
 func TestWorkersThatMustFirstConnectKeepTheirSpan(t *testing.T) {
 	m := newModel(4)
