@@ -80,6 +80,7 @@ type watchedRange struct {
 
 	// The watcher adds these.
 	number   int
+	reached  kv.Timestamp // How far it has closed for this watcher, with no new entry.
 	times    []roundTime
 	returned bool
 }
@@ -152,7 +153,7 @@ func (d *ReceiverSet) serveWatch(t *actor.Task, req watchRequest) (watchReply, e
 	reply := watchReply{Run: w.run, Added: w.added, Serving: true, Pulled: eval.Pulled{To: kv.MaxTimestamp, Time: kv.MaxTimestamp}}
 	actor.Each(t, w.ranges, func(t *actor.Task, r *watchedRange) {
 		if answer, serving, usual := r.pull(t, d.config.Cell, &req); usual && answer.Last == r.last {
-			reply.Serving = reply.Serving && serving
+			reply.Serving, r.reached = reply.Serving && serving, max(r.reached, answer.To)
 			all := &reply.Pulled
 			all.To, all.Time, all.EpochSum = min(all.To, answer.To), min(all.Time, answer.Time), max(all.EpochSum, answer.EpochSum)
 		} else if !r.returned {
@@ -174,7 +175,9 @@ func (r *watchedRange) pull(t *actor.Task, cell string, req *watchRequest) (answ
 	p := req.Pull
 	p.Bounds, p.Leadership, p.Landmarks, p.After = r.bounds, r.leadership, r.landmarks, r.closed
 	if r.number < req.FirstAdded {
-		p.After = max(p.After, req.Pull.After)
+		// The request may go by another watcher's reply, which had handed this range back. The range would then take
+		// itself to have lost what it never sent. See journal/bugs/8402.
+		p.After = max(p.After, min(req.Pull.After, r.reached))
 	}
 	if i := slices.IndexFunc(r.times, func(at roundTime) bool { return at.round == req.ConfirmedRound }); i >= 0 {
 		p.Confirmed = r.times[i].time.Add(req.ConfirmedOffset)
