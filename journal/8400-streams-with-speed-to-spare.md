@@ -92,6 +92,10 @@ But 116 workers failed in 180 s, nearly all because their range was handed over,
 The model shows the same. A stream that is behind has large segments, and the receiver took 0.8 s to read and apply a failed worker's. So a worker that loses its range now finishes first.
 With rounds from 50 ms and a move every 4 s, a stream that had fallen to 9.7 s behind now comes back to 1.7. That has not run on separate machines.
 
+A later run of 60 s, on warm machines and with no fault, served every call. Its lag was **0.45 s at the median and 5.8 s at p99**, still without that change.
+The longest lags followed a failed worker or a new receiver. A failure held the stated lag for about 3 s, where the model has 1.3.
+We did not trace the difference. A guess is the new connections' own windows, which open from 32 KiB, and which the model leaves out.
+
 ## What remains
 
 - A stream is still as slow as its slowest range, segment by segment.
