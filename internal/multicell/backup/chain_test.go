@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
@@ -123,6 +124,24 @@ func TestABackupBuildsOnNoFileThatIsMissingOrDamaged(t *testing.T) {
 		m, err := OpenMoment(t.Context(), dir, quiet)
 		must(t, err)
 		m.Close()
+	}
+}
+
+// Many small files stand for a few large ones.
+func TestTheNextBackupFindsDamageAnywhereInALargeOne(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-8615", Symptom: `did not find the damage`}) {
+		return
+	}
+	dir, f, o, found := Folder(t.TempDir()), fleetWithRows("shop", 1), quiet, false
+	for i := range scrubSize / leastScrubbed {
+		f.tables = append(f.tables, fmt.Sprint("t", i))
+	}
+	must(t, addTo(t.Context(), dir, f))
+	must(t, flipABit(dir.path(fileName(0)))) // That of the table "orders".
+	o.Incremental, o.Notice = true, func(text string) { found = found || strings.Contains(text, "cannot be restored") }
+	_, err := Create(t.Context(), fleetWithRows("shop", 2), dir, o)
+	if must(t, err); !found {
+		t.Error("the backup did not find the damage")
 	}
 }
 
