@@ -127,4 +127,18 @@ func TestATeamCannotTakeAServicesCallersByAnotherCase(t *testing.T) {
 		reply, err := dns.Exchange(new(dns.Msg).SetQuestion("shop.job.cellstone.internal.", dns.TypeSRV), sh.resolver())
 		return err == nil && len(reply.Answer) == 1
 	})
+
+	// Nor can it take them with a name that it had earlier, by running that again or by a rollback.
+	service := func(name string, flags ...string) []string {
+		return slices.Concat([]string{"job", "run", "--name=" + name, "--service"}, flags, []string{"--", "sleep", "1000"})
+	}
+	sh.ok(service("cart", team, "--port=http")...)
+	sh.ok("job", "stop", "cart")
+	sh.ok(service("Cart", "--port=http")...)
+	sh.run(service("cart", team, "--port=http")...).fails(3, "forbidden")
+
+	sh.ok(service("pay", team, "--port=http", "--wait")...)
+	sh.ok(service("pay", team, "--wait")...)
+	other := "--token=" + sh.ok("token", "create", "billing", "--role=jobs:billing").object()["token"].(string)
+	sh.run(service("Pay", other, "--port=http")...).fails(3, "forbidden")
 }

@@ -57,8 +57,7 @@ func (s *Scheduler) promote(t *actor.Task, req Steering) (struct{}, error) {
 }
 
 func (s *Scheduler) rollBack(t *actor.Task, req Steering) (struct{}, error) {
-	isValid := func(tokenHash string) bool { return s.config.IsValid == nil || s.config.IsValid(tokenHash) }
-	return s.steer(t, req, MethodRollBack, func(f *file) error { return f.RollBack(req.Name, req.By, req.Caller, isValid) })
+	return s.steer(t, req, MethodRollBack, func(f *file) error { return f.RollBack(req.Name, req.By, req.Caller, s.isValid) })
 }
 
 func (s *Scheduler) steer(t *actor.Task, req Steering, method string, change func(*file) error) (none struct{}, err error) {

@@ -52,10 +52,16 @@ func (d *Server) authorizeSpelling(ctx context.Context, spec job.Spec, submitter
 	}
 	answers, _, err := askSchedulers[engine.Kin](ctx, d, scheduler.MethodKin, strings.ToLower(spec.Name))
 	spellings := mergeKin(answers).Spellings
-	if err != nil || slices.Contains(spellings, spec.Name) {
+	others := slices.DeleteFunc(slices.Clone(spellings), func(name string) bool { return name == spec.Name })
+	if err != nil || len(others) == 0 {
 		return err
 	}
-	for _, name := range spellings {
+	if len(others) < len(spellings) {
+		if own, err := d.jobStatus(ctx, adminapi.JobRequest{Name: spec.Name}); err == nil && !own.State.Ended() {
+			return nil // An update takes no caller that the job does not have already.
+		}
+	}
+	for _, name := range others {
 		other, err := d.jobStatus(ctx, adminapi.JobRequest{Name: name})
 		if hasCode(err, wire.RejectForbidden) || err == nil && (other.Restricted || submitter.Scope().Check(&other.Spec) != nil) {
 			return adminapi.Errorf(adminapi.Refused, wire.RejectForbidden, "DNS ignores case, so %s would take the callers of %s, which this token may not change", spec.Name, name).

@@ -26,6 +26,8 @@ func (b *Board) KinOf(name string) (kin Kin) {
 	return kin
 }
 
+// hasPorts counts the version that a rollback would bring back, so that no other spelling takes its callers meanwhile.
 func (p *part) hasPorts() bool {
-	return slices.ContainsFunc(p.versions, func(v version) bool { return len(v.Ports) > 0 })
+	return p.Fallback != nil && len(p.Fallback.Template.Ports) > 0 ||
+		slices.ContainsFunc(p.versions, func(v version) bool { return len(v.Ports) > 0 })
 }

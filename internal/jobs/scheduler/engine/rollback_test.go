@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -48,5 +49,22 @@ func TestNoRollbackGivesAServiceBackToAnotherToken(t *testing.T) {
 func TestARollbackLeavesTheOutputToTheJobsPresentTeam(t *testing.T) {
 	if spec := failEarly(t, "first").Spec; spec.Command[0] == "v2" || spec.Delegation.Team != spec.Team {
 		t.Errorf("the job is team %q's, and team %q may read the output of %v", spec.Team, spec.Delegation.Team, spec.Command)
+	}
+}
+
+func TestAJobThatCanGetNoSecretIsNotCalledUnchanged(t *testing.T) {
+	r, req := newRig(1, largeNode), specOf("load", cell.PoolBatch, 1)
+	req.Spec.Secrets, req.Spec.Delegation.TokenHash = []job.Secret{{Name: "password", Env: "PASSWORD"}}, "first"
+	r.shard.Submit(req)
+	req.Spec.Delegation.TokenHash = "second"
+	if err := r.shard.CheckSubmitter(req, func(string) bool { return true }); err != nil {
+		t.Errorf("while its token is valid: %v", err)
+	}
+	onlySecond := func(tokenHash string) bool { return tokenHash == "second" }
+	if r.shard.CheckSubmitter(req, onlySecond) == nil {
+		t.Error("the job was submitted again, and kept the token that has ended")
+	}
+	if err := cmp.Or(r.shard.Stop("load"), r.shard.CheckSubmitter(req, onlySecond)); err != nil {
+		t.Errorf("after the stop that the refusal advises: %v", err)
 	}
 }

@@ -88,6 +88,17 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	return sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
 
+// CheckSubmitter refuses to call a submission unchanged if the job that it repeats can no longer get its secrets. A job
+// that runs once cannot pass to another token, as a service or a schedule does.
+func (d *Shard) CheckSubmitter(req adminapi.SubmitRequest, isValid func(tokenHash string) bool) error {
+	p := d.parts[req.Spec.Name]
+	if _, repeated := p.firstAnswer(req); repeated || !d.Has(req) || p.Outcome != "" || !p.Spec.UsesSecrets() || isValid(p.Spec.Delegation.TokenHash) {
+		return nil
+	}
+	return adminapi.Errorf(adminapi.Refused, "submitter_revoked", "%s came from the token %s, which has been revoked or has expired, so its tasks get no secret",
+		p.Spec.Name, p.Spec.Delegation.Submitter).Advise("Run `cellstone job stop %s`, and then run it again.", p.Spec.Name)
+}
+
 // Outgrows reports whether a spec would update a running service to a version that the nodes which can run the present one
 // may not take.
 func (d *Shard) Outgrows(spec job.Spec) bool {
