@@ -66,6 +66,7 @@ var scripts = []script{
 	{command: "shown-18-feed-halves-what-a-request-may-store.py", bug: knownbug.Bug{ID: "shown-18", Symptom: verdict, Soak: true}},
 
 	// Jobs.
+	{command: "after-1-job-runs-after-a-late-run-that-failed.py", bug: knownbug.Bug{ID: "after-1", Symptom: verdict, Soak: true}},
 	{command: "tasks-10-schedule-stops-while-another-cell-is-down.py", bug: knownbug.Bug{ID: "tasks-10", Symptom: verdict, Soak: true}},
 	{command: "tasks-3-outage-runs-the-oldest-time-and-drops-the-latest.py", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, Soak: true}},
 	{command: "user-3-checkout-waits-for-its-teams-preemptible-tasks.py", bug: knownbug.Bug{ID: "user-3", Symptom: verdict, Soak: true}},
