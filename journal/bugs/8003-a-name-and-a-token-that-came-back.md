@@ -17,6 +17,9 @@ A name now keeps its claim while a rollback could give it ports, and only a job 
 A job's tasks get no secret once its submitter's token has ended. Submitting an unfinished batch job again with a valid token exited 0 as `unchanged`, and the job then failed.
 That is now refused as `submitter_revoked`, with the advice to stop the job first. Passing the job to the new token lost: the token is part of a task's version, and only a service can have two versions.
 
+The fix of tasks-6 also called a token revoked that a node had merely not yet heard of, so a cut of 2 s cost a task a retry in 3 tries of 10. The node now takes the blame,
+by the rule that tasks' own tokens already had. `TestANodeThatHasYetToLearnATokenDoesNotBlameItsJob` in `internal/auth/credentials` shows that.
+
 ## The cost
 
 A second spelling is refused for a little longer. A batch job whose token has ended must start again, and loses its finished tasks.

@@ -87,19 +87,20 @@ func (w *Manager) checkTask(token string) (access.Grant, error) {
 		grant.Task = &claims
 	}
 	<-w.caughtUp
-	if hash := grant.Basis.Token; hash != "" {
-		// A node has signed this hash, so the submitter's token exists. Its record has yet to arrive here.
-		if _, known := w.ring.get().Find(hash); !known {
-			return access.Grant{}, access.ErrUninformed
-		}
-		if w.expiryIsInDoubt(hash) {
-			return access.Grant{}, access.ErrUninformed
-		}
+	if w.cannotJudge(grant.Basis.Token) {
+		return access.Grant{}, access.ErrUninformed
 	}
 	if !w.ring.upholds(grant.Basis) {
 		return access.Grant{}, access.ErrTaskToken
 	}
 	return grant, nil
+}
+
+// cannotJudge reports whether this node cannot yet tell if a job's submitter has a valid token. Another node has accepted
+// that token, so it exists, but its record may have yet to arrive here.
+func (w *Manager) cannotJudge(tokenHash string) bool {
+	_, known := w.ring.get().Find(tokenHash)
+	return tokenHash != "" && (!known || w.expiryIsInDoubt(tokenHash))
 }
 
 // A verifiedTask is what a task's token states, once its signature has been checked.

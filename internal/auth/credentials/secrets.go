@@ -86,7 +86,10 @@ func (w *Manager) Secret(ctx context.Context, name, jobName string, by job.Deleg
 	if err := secret.CheckGrant(jobName, by); err != nil {
 		return nil, err
 	}
-	if !w.ring.upholds(access.Basis{Token: by.TokenHash}) {
+	if w.cannotJudge(by.TokenHash) {
+		return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the secret %s must wait, because %v", name, access.ErrUninformed)
+	}
+	if !w.IsValid(by.TokenHash) {
 		return nil, fmt.Errorf("the secret %s is withheld, because the token %s that submitted the job was revoked or has expired", name, by.Submitter)
 	}
 	key, err := w.findSecretsKey(ctx)

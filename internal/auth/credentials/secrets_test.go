@@ -49,6 +49,17 @@ func TestARevokedTokensJobGetsNoSecret(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasYetToLearnATokenDoesNotBlameItsJob(t *testing.T) {
+	p := startPeers(t, 1)[0]
+	if _, err := p.putSecret(t.Context(), secretFor("db", "shop")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := p.Secret(t.Context(), "db", "shop", job.Delegation{Submitter: "alice", TokenHash: "new", Admin: true})
+	if _, ofNode := errors.AsType[*adminapi.Error](err); !ofNode {
+		t.Errorf("got %v, where the node is at fault", err)
+	}
+}
+
 func TestOnlyAPutThatAddsToTheSecretsIsRefusedAtTheirLimit(t *testing.T) {
 	p := startPeers(t, 1)[0]
 	var secrets []access.Secret
