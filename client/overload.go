@@ -155,9 +155,9 @@ func (q *rangeQueue) ensureWindow(now time.Time) *window {
 func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
 	switch a, w := &q.admission, q.admission.window.Load(); {
 	case w != nil && !w.holds(c.attempts.writes):
-		w.grow(q.inFlight.len) // It was among the attempts that keep the others from their places.
+		w.grow(limitGain, q.inFlight.len) // It was among the attempts that keep the others from their places.
 	case w != nil:
-		w.answered(now.Sub(c.sentAt), q.inFlight.len, now.Before(c.deadline))
+		w.answered(c, q.inFlight.len, now)
 		w.lineFor(c.interactive).forecast.observe(1, now)
 	case now.Sub(c.started) > q.usualWait()+lateAfter:
 		a.late.observe(1, now)

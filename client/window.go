@@ -15,6 +15,10 @@ const (
 	limitGain = 0.125
 	limitLoss = 0.5
 
+	// Six round trips are long on a slow disk or a far standby. So the limit rises by quickGain, and doubles in each, once
+	// refusals have stopped for refusalMemory and for as long as more attempts do not make their answers slower.
+	quickGain = 1
+
 	// minLimit keeps enough calls in flight to notice that the overload has ended.
 	minLimit = 16
 
@@ -26,8 +30,7 @@ const (
 	// refuses at once would be sent the whole line at once.
 	restTime = 20 * time.Millisecond
 
-	// A tag counts as refused for refusalMemory, which spans several of the round trips of an
-	// overloaded range.
+	// A tag counts as refused for refusalMemory, which spans several of the round trips of an overloaded range.
 	refusalMemory = 200 * time.Millisecond
 
 	// A window stays in force for windowMemory after it last shrank. A node lets a queue stand for a while before it
@@ -49,8 +52,10 @@ type window struct {
 	trimmedAt         time.Time
 
 	limit        float64
-	inForceUntil time.Time    // And for as long as any call waits.
-	attemptTime  atomic.Int64 // How long the latest attempt took, as a time.Duration.
+	inForceUntil time.Time // And for as long as any call waits.
+	shrunkAt     time.Time
+	quickest     time.Duration // Of the attempts that have been answered since then. Zero if none has.
+	attemptTime  atomic.Int64  // How long the latest attempt took, as a time.Duration.
 
 	// A leader may hold or refuse only writes, for lack of a standby or of disk space. So reads need places only while
 	// they have their part in shrinking the window.
@@ -160,24 +165,33 @@ func (w *window) timedOut(c *call, now time.Time) {
 func (w *window) shrink(c *call, by float64, memory time.Duration, now time.Time) {
 	w.limit = max(w.limit-by, minLimit)
 	w.inForceUntil = later(w.inForceUntil, now.Add(memory))
+	w.shrunkAt, w.quickest = now, 0
 	if !c.attempts.writes {
 		w.readShrunkAt = now
 	}
 	w.holdsReads.Store(now.Sub(w.readShrunkAt) < memory)
 }
 
-// answered records that the leader ran an attempt that had a place. An answer that has come too late shows no room.
-func (w *window) answered(took time.Duration, inFlight int, inTime bool) {
+// answered records that the leader ran an attempt that had a place.
+func (w *window) answered(c *call, inFlight int, now time.Time) {
+	took := now.Sub(c.sentAt)
 	w.attemptTime.Store(int64(took))
-	if inTime {
-		w.grow(inFlight)
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	switch {
+	case !now.Before(c.deadline): // An answer that has come too late shows no room.
+	case now.Sub(w.shrunkAt) > refusalMemory && took <= w.quickest*5/4:
+		w.grow(quickGain, inFlight)
+	default:
+		w.grow(limitGain, inFlight)
 	}
 }
 
 // grow leaves alone a limit that is far from being reached, since that has not been tested.
-func (w *window) grow(inFlight int) {
+func (w *window) grow(by float64, inFlight int) {
 	if w.limit < float64(2*(inFlight+w.waiting())) {
-		w.limit += limitGain
+		w.limit += by
 	}
 }
 

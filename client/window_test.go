@@ -175,3 +175,17 @@ func TestWritesThatAreHeldKeepNoReadWaiting(t *testing.T) {
 		}
 	})
 }
+
+// A window that grew by an eighth in each round trip would take over 3 s to hold this load again.
+func TestASlowRangeIsSoonServedInFullAfterItHasRefusedEverything(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		const perMs = 10
+		table := f.settledTable(Config{Timeout: time.Second})
+		f.with("a", func(n *fakeNode) { n.latency = 100 * time.Millisecond })
+		f.script("a", admitting(0))
+		new(callerLoop).offer(t, table, "k", perMs, 2*time.Second)
+		f.script("a", nil)
+		new(callerLoop).offer(t, table, "k", perMs, 1500*time.Millisecond)
+		want(t, "calls that failed", failures(t, offer(t, table, perMs, time.Second)), 0)
+	})
+}

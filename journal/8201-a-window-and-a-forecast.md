@@ -17,6 +17,7 @@ And it failed calls that would have met their deadlines, whose callers tried aga
 | 256 groups of tags take turns | A hot key's neighbors do not wait behind it. |
 | Bulk calls have their own line, and a third of the places | Either kind could otherwise starve the other. |
 | Reads need places only if reads have been refused | Writes that a leader holds for a dead standby would otherwise fill the window. Reading the code showed this, after it had been merged. |
+| The window doubles in each round trip once refusals have stopped, until answers slow down | With answers of 100 ms, a window that had shrunk to 16 took over 3 s to hold 10,000 calls a second again. This too was tested only in a model. |
 | A pace is measured only while calls are behind, and between signs of life | Otherwise it shows the load, and a stall of over half a deadline would refuse calls that then had time. |
 | A forecast reaches six times as far as its evidence | 100 ms of refusals fail no call of 1 s. This replaced a new leader's grace. |
 | A call that has less time left than an attempt takes is not sent | In a model of a node that never refuses, every place went to a call about to expire, and none was served. Now about a quarter of the capacity is. |
