@@ -121,6 +121,11 @@ func TestTheRangesOfOneSlowNodeTogetherKeepOnlyWhatItCanAnswerInTime(t *testing.
 		for _, calls := range calls {
 			want(t, "some calls were refused", failures(t, calls) > 0, true) // And none timed out.
 		}
+
+		f.elect("b")
+		time.Sleep(2 * time.Second)
+		want(t, "calls that failed under the next leader", failures(t, offerKey(t, table, leftKey, 2*capacity, 300*time.Millisecond)), 0)
+		want(t, "pending calls in the end", table.router.pendingCalls.Load(), 0)
 	})
 }
 

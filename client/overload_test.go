@@ -293,6 +293,22 @@ func testOverloadedNodeThatStopsReading(t *testing.T, timeout time.Duration) {
 	})
 }
 
+// Calls of 10 s are not refused for 200 ms of trouble, so until there is a forecast only their memory bounds them.
+func TestALineWithNoForecastYetIsBoundedInBytes(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		const memory = 8 << 20
+		table := f.settledTable(Config{MaxPendingBytes: memory})
+		f.script("a", admitting(0))
+		offer(t, table, 200, 200*time.Millisecond)
+		f.pause("a")
+		calls := offer(t, table, 1024, 10*time.Millisecond)
+		wantAtMost(t, "pending calls", table.router.pendingCalls.Load(), memory/callOverhead)
+		last := &calls[len(calls)-1]
+		<-last.done
+		want(t, "the limit", wantError(t, last.err, ErrRefused, reasonFull.code).ClientLimit, LimitMemory)
+	})
+}
+
 func TestEachAttemptSaysHowLongItsCallerWillWait(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.table(Config{})

@@ -39,7 +39,7 @@ These are single runs on five cores of a busy machine, where the old client's ow
 | No window for a new leader | On separate machines it refused 219,000 calls a second for 3 s. It now starts with at least 1,024 places. That was tested only in a model. |
 
 ## Measured
-The old and the new client took turns on 32 quiet cores, three times, before the last two rows above and before [admission](../docs/concepts/overload.md) changed. The drill offers three times the capacity, through blocking calls.
+The old and the new client took turns on 32 quiet cores, three times, before the last two rows above, the doubling and the exemption of reads, and before [admission](../docs/concepts/overload.md) changed. The drill offers three times the capacity, through blocking calls.
 
 | | Old | New |
 | --- | --- | --- |
@@ -57,14 +57,17 @@ To imitate a host that withholds a seventh of its time, we stopped the nodes, th
 The client of `a70e083e` refused 75,284 and 107,337 calls, with a p99 of 440 and 668 ms. The new one refused none, with 354 and 352 ms. Neither collapsed, so this does not explain a reported run that served 12,000 of 60,000.
 
 ## Tests that asserted the old rule
+Someone else checked these. **Two are looser than they were,** as the rule implies.
+
 | Test | Then | Now |
 | --- | --- | --- |
 | `…IsNotMadeWorse…` | Every late call ends at once, even with an hour to wait | Every late refusal does, and with an hour none fails. A third as many commands may be sent. |
 | `…HastyCallers…` | They end within 200 ms, mostly by failing | All succeed. |
-| `…StopsReading…` | Calls of 10 s are refused after 200 ms | The same counts, after a fifth of the deadline, for 1 and 10 s |
-| `TestCongestedRangesShareOneLimit` | 20,480 are pending at most | 45,000, which is three quarters of a deadline, and none times out |
+| `…StopsReading…` | Calls of 10 s are refused after 200 ms | **Looser:** the same counts, but after a fifth of the deadline, for 1 and 10 s. In the old scene only memory bounds the line, which a new test checks. |
+| `TestCongestedRangesShareOneLimit` | 20,480 are pending at most | **Looser:** 45,000, which is three quarters of a deadline, and none times out |
 | `…RetriesWait…` | Any later command is a retry | Only one whose id was refused is. |
 
 ## What remains
+- `drill overload` has no comparison of the old client with the new. Our one attempt allowed it 100 s a run, and got no result.
 - A node that never refuses, and has under 16,384 of a client's calls, is limited only by timeouts.
 - A run queue that stays long still refuses no bulk call.
