@@ -48,6 +48,7 @@ type call struct {
 	sentTo       incarnation // Only if it has a pin.
 	sentAt       time.Time   // Of the latest attempt.
 	backoff      *backoff    // Nil until the call is refused for load.
+	needsPlace   bool        // Its attempts count against the window. It changes only while the call is in no list.
 	list         *callList   // Nil while the call is in an inbox, and once it has ended.
 	prev, next   *call
 
@@ -201,8 +202,9 @@ func (done *completion) failure() *Error {
 
 // A callList is a doubly linked list of calls, so that any call can leave it in constant time.
 type callList struct {
-	front, back *call
-	len         int
+	front, back   *call
+	len           int
+	needingPlaces int
 }
 
 // push moves a call to the back of the list, from whichever list it was in.
@@ -210,15 +212,27 @@ func (l *callList) push(c *call) {
 	if c.list != nil {
 		c.list.remove(c)
 	}
-	c.list = l
-	c.prev = l.back
-	if l.back == nil {
+	l.insert(c, l.back, nil)
+}
+
+// pushFront takes a call that is in no list.
+func (l *callList) pushFront(c *call) { l.insert(c, nil, l.front) }
+
+func (l *callList) insert(c, prev, next *call) {
+	c.list, c.prev, c.next = l, prev, next
+	if prev == nil {
 		l.front = c
 	} else {
-		l.back.next = c
+		prev.next = c
 	}
-	l.back = c
-	l.len++
+	if next == nil {
+		l.back = c
+	} else {
+		next.prev = c
+	}
+	if l.len++; c.needsPlace {
+		l.needingPlaces++
+	}
 }
 
 func (l *callList) remove(c *call) {
@@ -233,7 +247,9 @@ func (l *callList) remove(c *call) {
 		c.next.prev = c.prev
 	}
 	c.list, c.prev, c.next = nil, nil, nil
-	l.len--
+	if l.len--; c.needsPlace {
+		l.needingPlaces--
+	}
 }
 
 // all yields the calls in order. The call that was just yielded may leave the list.

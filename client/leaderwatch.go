@@ -56,7 +56,6 @@ func pauseAfter(failing time.Duration) time.Duration {
 type leaderWatch struct {
 	progressAt     time.Time // When the range last answered, got a new route, or ceased to be idle.
 	awaitingAnswer bool      // No answer has come since the range ceased to be idle.
-	newRouteAt     time.Time // When the range last got a new route.
 
 	failingSince  time.Time // The first failed attempt since the last answer. Zero if there was none.
 	failedAt      time.Time // And the latest.
@@ -73,7 +72,7 @@ type leaderWatch struct {
 
 // newRoute forgets the failures of an earlier leader.
 func (w *leaderWatch) newRoute(now time.Time) {
-	*w = leaderWatch{progressAt: now, newRouteAt: now, lookedUpAt: w.lookedUpAt}
+	*w = leaderWatch{progressAt: now, lookedUpAt: w.lookedUpAt}
 }
 
 // becameBusy records that an idle range has a call. Silence counts from now, unless earlier callers gave up without an

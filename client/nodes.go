@@ -20,9 +20,6 @@ type node struct {
 
 	stated atomic.Pointer[clockCorrection] // The time in its latest welcome.
 
-	// tookOverAt is when the client last learned that the node had become a range's leader. It is nil before that.
-	tookOverAt atomic.Pointer[time.Time]
-
 	// The router's lock guards these fields.
 	conn         *conn     // Nil unless the node is connected or being dialed.
 	failingSince time.Time // Zero if the node has answered since its last failure.
@@ -33,21 +30,6 @@ type node struct {
 func (n *node) clearFailure() {
 	n.failingSince = time.Time{}
 	n.lastFailure = reason{}
-}
-
-// tookOver records that the node has become a range's leader. It is evidently up, so it may be dialed at once.
-func (n *node) tookOver(now time.Time) {
-	n.tookOverAt.Store(&now)
-	n.redialAt = time.Time{}
-}
-
-// tookOverWithin reports whether the node has lately become a range's leader. n may be nil.
-func (n *node) tookOverWithin(d time.Duration, now time.Time) bool {
-	if n == nil {
-		return false
-	}
-	at := n.tookOverAt.Load()
-	return at != nil && now.Sub(*at) < d
 }
 
 // heardSince reports whether any byte has come from the node after a time. n may be nil.

@@ -33,7 +33,7 @@ func admitting(perMs int) func(kv.Command, func() *kv.Result) *kv.Result {
 func (f *fakeCell) settledTable(cfg Config) *Table {
 	table := f.table(cfg)
 	startBurst(f.t.Context(), table, "warm", 1).mustSucceed(f.t)
-	time.Sleep(2 * newLeaderGrace)
+	time.Sleep(2 * time.Second)
 	return table
 }
 
@@ -75,26 +75,53 @@ func failures(t *testing.T, calls []offered) (failed int) {
 }
 
 func TestOverloadIsNotMadeWorseAndIsSoonRefusedAtOnce(t *testing.T) {
-	for name, timeout := range map[string]time.Duration{"the line fills": time.Hour, "the callers are in haste": interactiveTimeout} {
-		t.Run(name, func(t *testing.T) {
-			story(t, func(t *testing.T, f *fakeCell) {
-				table := f.settledTable(Config{Timeout: timeout})
-				f.script("a", admitting(4))
-				calls := offer(t, table, 20, 1500*time.Millisecond)
-				wantAtMost(t, "commands sent", len(f.node("a").commands), len(calls)+fullBudget+6000/10+2*earnedPerSecond+fullBudget)
-				failed := failures(t, calls)
-				want(t, "adds applied", f.counter("k"), int64(len(calls)-failed))
-				for i := range calls[20_000:] {
-					want(t, "the time that a late call took", calls[20_000+i].took, 0)
-				}
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: interactiveTimeout})
+		f.script("a", admitting(4))
+		calls := offer(t, table, 20, 1500*time.Millisecond)
+		wantAtMost(t, "commands sent", len(f.node("a").commands), len(calls)/3)
+		failed := failures(t, calls)
+		want(t, "adds applied", f.counter("k"), int64(len(calls)-failed))
+		for i := range calls[20_000:] {
+			want(t, "the time that a late call took", calls[20_000+i].took, 0)
+		}
 
-				failures(t, offer(t, table, 3, time.Second))
-				f.script("a", inTurn(kv.Overloaded))
-				_, err := table.Add(t.Context(), "k", 1)
-				want(t, "once the overload is over, the error", err, nil)
-			})
-		})
-	}
+		failures(t, offer(t, table, 3, time.Second))
+		f.script("a", inTurn(kv.Overloaded))
+		_, err := table.Add(t.Context(), "k", 1)
+		want(t, "once the overload is over, the error", err, nil)
+	})
+}
+
+func TestAnOverloadFailsNoCallThatHasTimeToWait(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: time.Hour})
+		f.script("a", admitting(4))
+		calls := offer(t, table, 20, 1500*time.Millisecond)
+		wantAtMost(t, "commands sent during the overload", len(f.node("a").commands), len(calls)/3)
+		want(t, "calls that failed", failures(t, calls), 0)
+		want(t, "adds applied", f.counter("k"), int64(len(calls)))
+	})
+}
+
+// A leader that has died leaves every write in doubt. Those must go on, but not all at once.
+func TestRepeatsInDoubtWaitForPlacesToo(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		const backlog = 20_000
+		table := f.settledTable(Config{})
+		f.script("a", func(kv.Command, func() *kv.Result) *kv.Result { return nil })
+		f.script("b", admitting(0))
+		writes := startBurst(t.Context(), table, "k", backlog)
+		time.Sleep(100 * time.Millisecond)
+		f.elect("b")
+		time.Sleep(2 * time.Second)
+		sent := len(f.node("b").commands)
+		time.Sleep(2 * time.Second)
+		wantAtMost(t, "attempts in the third and fourth seconds", len(f.node("b").commands)-sent, backlog/10)
+
+		f.script("b", nil)
+		writes.mustSucceed(t)
+	})
 }
 
 func TestRunningOutOfTimeInLineEndsTheWaiting(t *testing.T) {
@@ -113,10 +140,25 @@ func TestHastyCallersDoNotFailABulkLoad(t *testing.T) {
 		f.script("a", admitting(10))
 		ctx, cancel := context.WithTimeout(t.Context(), interactiveTimeout)
 		defer cancel()
-		began, hasty := time.Now(), startBurst(ctx, table, "k", 3000)
+		hasty := startBurst(ctx, table, "k", 3000)
 		startBurst(t.Context(), table, "k", 3000).mustSucceed(t)
-		hasty.wg.Wait()
-		wantAtMost(t, "time until the last hasty call ended", hasty.last.Sub(began), 200*time.Millisecond)
+		hasty.mustSucceed(t)
+	})
+}
+
+func TestCallsThatOverloadARangeForGoodDoNotFailABulkLoad(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: time.Second})
+		f.script("a", admitting(20))
+		var checkouts sync.WaitGroup
+		defer checkouts.Wait()
+		checkouts.Go(func() { new(callerLoop).offer(t, table, "k", 40, 6*time.Second) })
+		time.Sleep(time.Second)
+		for range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			startBurst(ctx, table, "k", 5000).mustSucceed(t)
+			cancel()
+		}
 	})
 }
 
@@ -138,7 +180,7 @@ func TestCallersWhoWaitTheirTurnAreNeverFailed(t *testing.T) {
 	})
 }
 
-func TestTheBacklogOfALeaderChangeCostsNoBudget(t *testing.T) {
+func TestTheBacklogOfALeaderChangeFailsNoCall(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.settledTable(Config{})
 		f.script("b", admitting(240))
@@ -146,7 +188,7 @@ func TestTheBacklogOfALeaderChangeCostsNoBudget(t *testing.T) {
 		time.AfterFunc(200*time.Millisecond, func() { f.elect("b") })
 		failed := failures(t, offer(t, table, 80, 300*time.Millisecond))
 		want(t, "requests that failed", failed, 0)
-		if sent := len(f.node("b").commands); sent <= 24_000+maxOverBudget {
+		if sent := len(f.node("b").commands); sent <= 24_000+10_000 {
 			t.Errorf("the new leader refused nothing: it was sent %d", sent)
 		}
 	})
@@ -155,10 +197,14 @@ func TestTheBacklogOfALeaderChangeCostsNoBudget(t *testing.T) {
 func TestRetriesWaitAsTheyWereToldAndComeApart(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.settledTable(Config{})
-		began, retried := time.Now(), map[time.Duration]bool{}
-		f.script("a", func(_ kv.Command, run func() *kv.Result) *kv.Result {
+		began, retried, refused := time.Now(), map[time.Duration]bool{}, map[kv.RequestID]bool{}
+		f.script("a", func(cmd kv.Command, run func() *kv.Result) *kv.Result {
 			if time.Since(began) == 0 {
+				refused[cmd.ID] = true
 				return new(refusal)
+			}
+			if !refused[cmd.ID] { // It waited for a place, and this is its first attempt.
+				return run()
 			}
 			if retried[time.Since(began)] = true; time.Since(began) < told || time.Since(began) > 2*told+retryGranularity {
 				t.Errorf("a retry came after %v", time.Since(began))
@@ -218,10 +264,17 @@ func TestANodeThatRefusesEverythingHidesNoNewLeader(t *testing.T) {
 }
 
 func TestAnOverloadedNodeThatStopsReadingGetsNoLongQueue(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 10 * time.Second} {
+		t.Run(timeout.String(), func(t *testing.T) { testOverloadedNodeThatStopsReading(t, timeout) })
+	}
+}
+
+func testOverloadedNodeThatStopsReading(t *testing.T, timeout time.Duration) {
 	story(t, func(t *testing.T, f *fakeCell) {
-		table := f.settledTable(Config{})
+		const maxUnsent = 1024
+		table := f.settledTable(Config{Timeout: timeout})
 		f.script("a", admitting(0))
-		offer(t, table, 200, 200*time.Millisecond)
+		offer(t, table, int(200*time.Second/timeout), timeout/5)
 		f.pause("a")
 		var refused atomic.Int64
 		for range 10 {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -25,7 +26,7 @@ type rangeQueue struct {
 	leader  *node // Nil if none is known.
 	account *memoryAccount
 
-	// Callers use these fields without the lock.
+	// Callers use the inbox, and parts of admission, without the lock.
 	inbox     inbox
 	admission admission
 
@@ -39,20 +40,15 @@ type rangeQueue struct {
 	conn      *conn // To the leader. Nil until a call needs it, and after it has closed.
 	scheduled bool  // The conn's writer will visit this queue.
 
-	// Each pending call that has left the inbox is in exactly one of these lists.
+	// Each pending call that has left the inbox is in exactly one of these lists, or in one of admission's lines.
 	unsent     callList // Never sent.
 	resend     callList // To be sent again, ahead of the unsent calls.
 	inFlight   callList // Sent on conn, oldest first.
 	backingOff callList // Refused for load, and not yet due for a retry. They are in backoffs too.
-	overBudget callList // Due for a retry, and waiting for the bulk budget to pay for it.
 
 	backoffs    backoffHeap
-	budgets     retryBudgets
-	lateStreak  lateStreak
 	watch       leaderWatch
 	lastFailure reason // Why the latest attempt failed. It explains the calls that time out.
-
-	countedAsCongested bool // The queue is one of router.congestedRanges.
 
 	// These identify the queue's lookups of its range and of its span. They are zero until the first lookup.
 	rangeLookup, spanLookup wire.CallID
@@ -66,8 +62,8 @@ type rangeQueue struct {
 }
 
 // lists returns the lists of calls, with the calls that have the most need of a new route first.
-func (q *rangeQueue) lists() [5]*callList {
-	return [...]*callList{&q.resend, &q.inFlight, &q.unsent, &q.backingOff, &q.overBudget}
+func (q *rangeQueue) lists() [6]*callList {
+	return [...]*callList{&q.resend, &q.inFlight, &q.unsent, &q.backingOff, &q.admission.interactive.callList, &q.admission.bulk.callList}
 }
 
 // calls yields every call in the lists. The call that was just yielded may leave its list.
@@ -84,8 +80,8 @@ func (q *rangeQueue) calls(yield func(*call) bool) {
 // active counts the calls that are in flight or ready to be sent.
 func (q *rangeQueue) active() int { return q.unsent.len + q.resend.len + q.inFlight.len }
 
-// deferred counts the calls that were refused for load and are waiting to be retried.
-func (q *rangeQueue) deferred() int { return q.backingOff.len + q.overBudget.len }
+// deferred counts the calls that are waiting because of the leader's load.
+func (q *rangeQueue) deferred() int { return q.backingOff.len + q.admission.inLine() }
 
 func (q *rangeQueue) idle() bool { return q.active()+q.deferred() == 0 }
 
@@ -152,10 +148,10 @@ func (q *rangeQueue) advance(now time.Time) {
 		return
 	}
 	wasScheduled := q.scheduled
-	if q.offerToWriter() && (!wasScheduled || q.resend.len > 0) {
+	if q.offerToWriter() && (!wasScheduled || q.resend.len > 0 || q.nextInLine() != nil) {
 		q.conn.batcher.flush() // These calls have already had to wait.
 	}
-	q.publishLoad(now)
+	q.publishLoad()
 	if !q.idle() {
 		q.setTimer(q.nextTimeout(now), now)
 	}
@@ -180,16 +176,14 @@ func (q *rangeQueue) nextToSend() *call {
 		return nil
 	case q.watch.probing:
 		return q.nextProbe()
-	case q.resend.front != nil:
-		return q.resend.front
 	}
-	return q.unsent.front
+	return cmp.Or(q.resend.front, q.nextInLine(), q.unsent.front)
 }
 
 // nextProbe returns the call that is to find out whether a failure has passed, or nil. The others wait for its answer, so
 // it needs time for one. After a long outage under a steady load, the oldest call is always about to expire.
 func (q *rangeQueue) nextProbe() (probe *call) {
-	for _, c := range [...]*call{q.resend.front, q.unsent.front, q.unsent.back} {
+	for _, c := range [...]*call{q.resend.front, q.unsent.front, q.unsent.back, q.admission.interactive.back, q.admission.bulk.back} {
 		if c != nil && (probe == nil || c.deadline.After(probe.deadline)) {
 			probe = c
 		}
@@ -220,6 +214,13 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 			q.fail(c, q.whyWaiting(c).until(context.DeadlineExceeded), expired)
 			continue
 		}
+		if q.joinLine(c, now) {
+			continue
+		}
+		if q.missedItsTurn(c, now) {
+			q.fail(c, reasonOverloaded, expired)
+			continue
+		}
 		if c.attempts.noID && c.attempts.inDoubt() {
 			q.fail(c, reasonOfResult(&kv.Result{Code: kv.Interrupted}), expired)
 			continue
@@ -240,6 +241,9 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 		}
 		frame = c.appendAttempt(frame, attemptID{conn, conn.pending.add(c)}, &header, now)
 		q.inFlight.push(c)
+		if c.needsPlace {
+			q.admission.turn++
+		}
 	}
 	conn.unlockPending()
 
@@ -260,6 +264,9 @@ func (q *rangeQueue) commandHeader() kv.Command {
 // handleAnswer acts on the answer to one attempt, which need not be its call's latest.
 func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	c, result, now := a.call, &a.result, batch.received
+	if result.Code.Outcome() == kv.Answered {
+		q.noteAnswer(c, now)
+	}
 	if c.ended.Load() {
 		return
 	}
@@ -296,8 +303,6 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 			q.endAsDropped(c, c.attempts.writes, &batch.done)
 			break
 		}
-		q.noteAccepted(c)
-		q.noteDelay(c, now)
 		q.end(completion{call: c, answer: result}, &batch.done)
 	case reject:
 		q.end(completion{call: c, outcome: ErrInvalid, why: reasonOfResult(result)}, &batch.done)
@@ -363,7 +368,7 @@ func (q *rangeQueue) resendLater(c *call, result *kv.Result, now time.Time) {
 
 // resendAll stops waiting for the answers of a leader that is gone, and for that leader to have room.
 func (q *rangeQueue) resendAll() {
-	for _, list := range [...]*callList{&q.inFlight, &q.overBudget, &q.backingOff} {
+	for _, list := range [...]*callList{&q.inFlight, &q.backingOff} {
 		for c := range list.all {
 			q.remove(c)
 			q.resend.push(c)
@@ -411,8 +416,8 @@ func (c *call) cancel(ctxErr error) {
 		return
 	}
 	now := time.Now()
-	if q.isDeferred(c) && errors.Is(ctxErr, context.DeadlineExceeded) {
-		q.budgets.of(c).exhaust(now)
+	if errors.Is(ctxErr, context.DeadlineExceeded) {
+		q.noteTimeout(c, now)
 	}
 	q.fail(c, q.whyWaiting(c).until(ctxErr), &done)
 	q.advance(now)
@@ -421,7 +426,7 @@ func (c *call) cancel(ctxErr error) {
 // whyWaiting returns the best explanation of why a call has not been answered.
 func (q *rangeQueue) whyWaiting(c *call) reason {
 	switch {
-	case q.isDeferred(c):
+	case q.isDeferred(c) && q.watch.failingSince.IsZero():
 		return reasonOverloaded
 	case !q.watch.failingSince.IsZero() && q.lastFailure.code != "":
 		return q.lastFailure
@@ -473,10 +478,9 @@ func (q *rangeQueue) setTimer(at, now time.Time) {
 }
 
 func (q *rangeQueue) onTimer() {
-	var done completions
 	q.mu.Lock()
 	now := time.Now()
-	q.retryDueCalls(now, &done)
+	q.retryDueCalls(now)
 	q.watch.resumeIfDue(now)
 	if probe := q.inFlight.back; probe != nil {
 		q.watch.endProbeIfTaken(probe.sentAt, q.cell.roundTrip.load(), now)
@@ -487,7 +491,6 @@ func (q *rangeQueue) onTimer() {
 		q.advance(now)
 	}
 	q.mu.Unlock()
-	done.deliver()
 	if !needsRouter {
 		return
 	}
@@ -549,7 +552,6 @@ func (q *rangeQueue) attach(conn *conn) {
 // retire takes the queue out of use. The caller must hold the router's lock too, and must move or end the calls.
 func (q *rangeQueue) retire() {
 	q.retired = true
-	q.setCountedAsCongested(false)
 	q.attach(nil)
 	if q.timer != nil {
 		q.timer.Stop()

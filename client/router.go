@@ -21,7 +21,7 @@ import (
 //
 // A caller finds its rangeQueue in an immutable list, and leaves its call in that queue's lock-free inbox. The writer
 // of the leader's connection takes calls from the queues in batches, and the reader passes the answers back in batches.
-// Each queue has its own lock, timer and retry budget, so ranges do not wait for each other. A blocking caller waits
+// Each queue has its own lock, timer and window, so ranges do not wait for each other. A blocking caller waits
 // for its callback or its context, whichever comes first.
 //
 // The router is not on that path. It keeps the routes and the connections, and is needed only when a queue has no
@@ -62,8 +62,6 @@ type router struct {
 	deadlines  deadlineGroups
 	runQueue   runQueueMonitor
 	spareCalls sync.Pool // See Table.wait.
-
-	congestedRanges atomic.Int64 // The queues that are congested and have calls. See congestion.go.
 
 	// All processors write these for every call, so they are kept off the cache lines of the other fields.
 	_            [64]byte

@@ -81,9 +81,9 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	if !ok {
 		deadline = now.Add(r.timeout)
 	}
-	interactive := deadline.Sub(now) <= interactiveTimeout
+	left := deadline.Sub(now)
 	// This comes before the call is made, because a refusal must cost much less than a success.
-	if why := q.refusal(position, interactive, now); why != nil {
+	if why := q.refusal(position, left, now); why != nil {
 		return nil, refusedAtOnce(why)
 	}
 
@@ -95,7 +95,7 @@ func (t *Table) prepare(ctx context.Context, ops []kv.Op, options *requestOption
 	c.pin = pin
 	c.started = now
 	c.deadline = deadline
-	c.interactive = interactive
+	c.interactive = left <= interactiveTimeout
 	c.lookupsBefore = r.lookups.Load()
 	c.queue.Store(q)
 	return c, nil

@@ -337,6 +337,7 @@ func (q *rangeQueue) handOver(successors queueList, now time.Time) {
 			c.moveTo(next)
 			// A leader that is still there will answer all that it was sent, so its calls stay as they are.
 			if list != &q.unsent && !next.sameLeader(q) {
+				c.needsPlace = false // A new leader is not held to the window of the old.
 				next.resend.push(c)
 				continue
 			}
@@ -374,15 +375,13 @@ func (q *rangeQueue) inherit(old *rangeQueue, now time.Time) {
 		}
 	}
 	if q.leader != nil && old.Known() && !q.sameLeader(old) {
-		q.leader.tookOver(now)
+		q.leader.redialAt = time.Time{} // It is evidently up.
 	}
 	if q.place != old.place {
 		return
 	}
-	if q.sameBounds(&old.target) {
-		q.budgets = old.budgets
-		q.admission.congestedUntil.Store(old.admission.congestedUntil.Load())
-		q.admission.throttle.Store(old.admission.throttle.Load())
+	if q.sameBounds(&old.target) && q.sameLeader(old) {
+		q.admission.window.Store(old.admission.window.Load())
 	}
 	if q.First == old.First && q.Route.Range == old.Route.Range {
 		// Keeping the IDs means that a node which is still holding a lookup is not sent another.

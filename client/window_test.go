@@ -58,7 +58,7 @@ func TestTheExcessOfAHotKeyIsRefusedInTheClient(t *testing.T) {
 		hot, neighbor := keyIn(0, half/8), keyIn(half/8+1, half/4-1)
 		table := f.table(Config{Timeout: time.Second}, "east/1")
 		f.limitKey(hot, capacity, 20*time.Millisecond)
-		new(callerLoop).offer(t, table, hot, 6*capacity, 2*time.Second) // The first second is the leader's grace.
+		new(callerLoop).offer(t, table, hot, 6*capacity, 2*time.Second)
 
 		var hotCalls, neighborCalls callerLoop
 		sentBefore := len(f.cell("east").commands)
@@ -73,14 +73,14 @@ func TestTheExcessOfAHotKeyIsRefusedInTheClient(t *testing.T) {
 
 		// Once the leader has room, the same load is served in full.
 		f.limitKey(hot, 100*capacity, 20*time.Millisecond)
-		new(callerLoop).offer(t, table, hot, 6*capacity, throttleMemory)
+		new(callerLoop).offer(t, table, hot, 6*capacity, tagMemory)
 		var after callerLoop
 		after.offer(t, table, hot, 6*capacity, 100*time.Millisecond)
 		want(t, "calls that failed after the overload", after.failed.Load(), 0)
 	})
 }
 
-func TestAnOverloadedRangeUsesUpNoOtherRangesBudget(t *testing.T) {
+func TestAnOverloadedRangeFailsNoCallOfAnother(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		f.setRoutes(testRoute(2, 1, 0, half-1, "abc", "a", 1), testRoute(3, 1, half, end, "abc", "b", 1))
 		table := f.settledTable(Config{Timeout: time.Second})

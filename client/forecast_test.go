@@ -41,7 +41,7 @@ func TestABacklogThatIsDrainingIsNoCongestion(t *testing.T) {
 		table := f.settledTable(Config{Timeout: time.Second})
 		f.queueAt(capacity)
 		f.pause("a")
-		time.AfterFunc(2*congestedLimit/load*time.Millisecond, func() { f.resume("a") })
+		time.AfterFunc(2*crowdedClient/load*time.Millisecond, func() { f.resume("a") })
 		want(t, "calls that failed", failures(t, offer(t, table, load, 1500*time.Millisecond)), 0)
 	})
 }
@@ -78,12 +78,12 @@ func TestTheBacklogOfADeadCellFailsNoCallOfASlowRange(t *testing.T) {
 		var others sync.WaitGroup // Their calls show the cell's usual round trip.
 		defer others.Wait()
 		others.Go(func() { new(callerLoop).offer(t, table, healthy, 1, 5*time.Second) })
-		time.Sleep(2 * newLeaderGrace)
+		time.Sleep(2 * time.Second)
 
 		f.with("north", func(c *fleetCell) { c.silent = true })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		startBurst(ctx, table, rightKey, congestedLimit)
+		startBurst(ctx, table, rightKey, crowdedClient)
 		f.delayKey(slow, 2*lateAfter)
 		want(t, "calls that failed", failures(t, offerKey(t, table, slow, 1, 2*time.Second)), 0)
 	})
@@ -105,22 +105,39 @@ func TestARangeThatWasBrieflySlowIsNotRefusedForAnotherRangesOverload(t *testing
 	})
 }
 
-func TestCongestedRangesShareOneLimit(t *testing.T) {
+func TestTheRangesOfOneSlowNodeTogetherKeepOnlyWhatItCanAnswerInTime(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		const capacity = 60 // In a millisecond.
 		f.setRoutes(testRoute(2, 1, 0, half-1, "abc", "a", 1), testRoute(3, 1, half, end, "abc", "a", 1))
 		table := f.settledTable(Config{Timeout: time.Second})
 		f.queueAt(capacity)
 		var callers sync.WaitGroup
-		for _, key := range []string{leftKey, rightKey} {
-			callers.Go(func() { new(callerLoop).offer(t, table, key, capacity, time.Second) })
+		var calls [2][]offered
+		for i, key := range []string{leftKey, rightKey} {
+			callers.Go(func() { calls[i] = offerKey(t, table, key, capacity, 2*time.Second) })
 		}
 		callers.Wait()
-		wantAtMost(t, "pending calls", table.router.pendingCalls.Load(), congestedLimit*5/4)
-		want(t, "congested ranges", table.router.congestedRanges.Load(), 2)
+		wantAtMost(t, "pending calls", table.router.pendingCalls.Load(), capacity*1000*3/4)
+		for _, calls := range calls {
+			want(t, "some calls were refused", failures(t, calls) > 0, true) // And none timed out.
+		}
+	})
+}
 
-		f.elect("b")
-		time.Sleep(2 * time.Second)
-		want(t, "congested ranges, once the queues have been replaced and are empty", table.router.congestedRanges.Load(), 0)
+// The calls are too few for a forecast to refuse any. Without a window, the queue would grow until no answer came in time.
+func TestCallsThatTimeOutBehindAStandingQueueShrinkTheWindow(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: time.Second})
+		var busyUntil time.Time
+		f.script("a", func(_ kv.Command, run func() *kv.Result) *kv.Result { // It answers one call a millisecond.
+			busyUntil = later(busyUntil, time.Now()).Add(time.Millisecond)
+			f.nodes["a"].latency = time.Until(busyUntil)
+			return run()
+		})
+		new(callerLoop).offer(t, table, "k", 3, 10*time.Second)
+		var late callerLoop
+		late.offer(t, table, "k", 3, 10*time.Second)
+		f.with("a", func(n *fakeNode) { wantAtMost(t, "the node's queue", n.latency, 5*time.Second) })
+		want(t, "a tenth of the capacity was used", late.succeeded.Load() >= 1000, true)
 	})
 }

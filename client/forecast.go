@@ -1,0 +1,82 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// paceInterval is the shortest time over which a pace is measured.
+	paceInterval = 100 * time.Millisecond
+
+	// A forecast reaches only so many times as far ahead as its calls have been behind. A moment's trouble thus refuses no
+	// call, and a call with more time waits out a longer one.
+	forecastReach = 6
+)
+
+// A forecast says how soon some calls that have fallen behind will have been answered, by the pace of their answers.
+//
+// The pace is measured only while they are behind, because it otherwise shows the load and not the capacity. And it is
+// measured only between two signs of life, because a stall says nothing about the pace that will follow it.
+type forecast struct {
+	// Callers read these fields without a lock.
+	ahead       atomic.Int64 // The calls that a new one would wait for.
+	behindSince atomic.Int64 // As the time since router.created. Zero unless they are behind, and have a pace.
+	perSecond   atomic.Int64
+	overflowed  atomic.Bool  // A call has been refused since the pace was last measured.
+	fullFor     atomic.Int64 // For how long that has been so at every measurement, as a time.Duration.
+
+	// The queue's lock guards these fields.
+	began, measuredAt, heardAt time.Time // All are zero unless the calls are behind.
+	answers                    int       // Since measuredAt.
+}
+
+func (f *forecast) isBehind() bool { return !f.began.IsZero() }
+
+// observe records news of calls that are behind, and how many of them were answered.
+func (f *forecast) observe(answers int, now time.Time) {
+	if !f.isBehind() {
+		f.began, f.measuredAt = now, now
+	}
+	if f.heardAt = now; now.After(f.measuredAt) { // The first frame's answers took some time before it.
+		f.answers += answers
+	}
+}
+
+// caughtUp forgets the pace.
+func (f *forecast) caughtUp() {
+	if f.isBehind() {
+		f.began, f.measuredAt, f.heardAt, f.answers = time.Time{}, time.Time{}, time.Time{}, 0
+		f.behindSince.Store(0)
+		f.perSecond.Store(0)
+		f.fullFor.Store(0)
+	}
+}
+
+// publish must follow a whole frame of answers. The pace rises at once and falls slowly, so a hiccup hardly shows.
+func (f *forecast) publish(ahead int, created time.Time) {
+	f.ahead.Store(int64(ahead))
+	if took := f.heardAt.Sub(f.measuredAt); took >= paceInterval {
+		f.perSecond.Store(max(int64(float64(f.answers)/took.Seconds()), f.perSecond.Load()*3/4))
+		f.behindSince.Store(max(int64(f.began.Sub(created)), 1))
+		f.measuredAt, f.answers = f.heardAt, 0
+		if f.overflowed.Swap(false) {
+			f.fullFor.Add(int64(took))
+		} else {
+			f.fullFor.Store(0)
+		}
+	}
+}
+
+// exceeds reports whether the calls have been behind for longer than evidence, and will not clear within some time. A
+// new one must then be refused. now is measured from router.created. It does not need the lock.
+func (f *forecast) exceeds(within, evidence, now time.Duration) bool {
+	since := time.Duration(f.behindSince.Load())
+	if since == 0 || now-since < evidence || float64(f.ahead.Load()) <= float64(f.perSecond.Load())*within.Seconds() {
+		return false
+	}
+	if !f.overflowed.Load() {
+		f.overflowed.Store(true)
+	}
+	return true
+}
