@@ -276,6 +276,7 @@ func (c *conn) receiveAnswers(body []byte, now time.Time) error {
 	if batch.quickest != noRoundTrip {
 		batch.from.roundTrip.observe(batch.quickest, now)
 		batch.from.patience.answered(len(batch.done))
+		c.router.runQueue.answered(len(batch.done), now.Sub(c.router.created))
 	}
 	if batch.acceptedID {
 		c.router.ids.clock.accepted(batch.from, now)

@@ -14,6 +14,16 @@ const (
 	forecastReach = 6
 )
 
+// nextPace takes a measurement into a pace. That rises at once and falls slowly, so a hiccup hardly shows.
+func nextPace(perSecond int64, answers int, took time.Duration) int64 {
+	return max(int64(float64(answers)/took.Seconds()), perSecond*7/8)
+}
+
+// clears reports whether so many calls would be answered within some time.
+func clears(calls, perSecond int64, within time.Duration) bool {
+	return float64(calls) <= float64(perSecond)*within.Seconds()
+}
+
 // A forecast says how soon some calls that have fallen behind will have been answered, by the pace of their answers.
 //
 // The pace is measured only while they are behind, because it otherwise shows the load and not the capacity. And it is
@@ -53,11 +63,11 @@ func (f *forecast) caughtUp() {
 	}
 }
 
-// publish must follow a whole frame of answers. The pace rises at once and falls slowly, so a hiccup hardly shows.
+// publish must follow a whole frame of answers.
 func (f *forecast) publish(ahead int, created time.Time) {
 	f.ahead.Store(int64(ahead))
 	if took := f.heardAt.Sub(f.measuredAt); took >= paceInterval {
-		f.perSecond.Store(max(int64(float64(f.answers)/took.Seconds()), f.perSecond.Load()*3/4))
+		f.perSecond.Store(nextPace(f.perSecond.Load(), f.answers, took))
 		f.behindSince.Store(max(int64(f.began.Sub(created)), 1))
 		f.measuredAt, f.answers = f.heardAt, 0
 		if f.overflowed.Swap(false) {
@@ -72,7 +82,7 @@ func (f *forecast) publish(ahead int, created time.Time) {
 // new one must then be refused. now is measured from router.created. It does not need the lock.
 func (f *forecast) exceeds(within, evidence, now time.Duration) bool {
 	since := time.Duration(f.behindSince.Load())
-	if since == 0 || now-since < evidence || float64(f.ahead.Load()) <= float64(f.perSecond.Load())*within.Seconds() {
+	if since == 0 || now-since < evidence || clears(f.ahead.Load(), f.perSecond.Load(), within) {
 		return false
 	}
 	if !f.overflowed.Load() {

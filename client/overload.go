@@ -45,8 +45,8 @@ const (
 
 	// Late answers may come from a slow disk or a long link, and fewer calls would then be no quicker. So calls that need
 	// no place are refused only while the client has crowdedClient pending. That is enough to keep the largest callers
-	// busy: 400,000 calls a second that take 40 ms each. Unless the process is short of CPU, their own range must have
-	// crowdedRange of those, or it would be refusing calls because of another range's backlog.
+	// busy: 400,000 calls a second that take 40 ms each. Their own range must have crowdedRange of those, or it would be
+	// refusing calls because of another range's backlog.
 	crowdedClient = 16_384
 	crowdedRange  = 1024
 )
@@ -89,22 +89,20 @@ func (a *admission) forecastOf(c *call) *forecast {
 // refusal returns why a new call with so much time left would not be answered, or nil. It does not need the lock.
 func (q *rangeQueue) refusal(position keyspace.Position, left time.Duration, now time.Time) *reason {
 	a, r := &q.admission, q.router
-	if a.window.Load().appliesTo(position, now) {
-		if q.isLineTooLong(left <= interactiveTimeout, left, now) {
-			return &reasonOverloaded
-		}
-		return nil
-	}
-	ahead := a.direct.ahead.Load()
-	if ahead < minLimit || r.pendingCalls.Load() < crowdedClient || q.kind.finishes() { // New carts must give way to those.
-		return nil
-	}
-	switch age := now.Sub(r.created); {
-	case !a.direct.exceeds(left/2, left/forecastReach, age):
-	case r.runQueue.isLong(age):
-		return &reasonShortOfCPU
-	case ahead >= crowdedRange:
+	interactive, needsPlace := left <= interactiveTimeout, a.window.Load().appliesTo(position, now)
+	if needsPlace && q.isLineTooLong(interactive, left, now) {
 		return &reasonOverloaded
+	}
+	if q.kind.finishes() {
+		return nil // The limits below are shared with the new carts, which must give way.
+	}
+	pending, age := r.pendingCalls.Load(), now.Sub(r.created)
+	if !needsPlace && pending >= crowdedClient && a.direct.ahead.Load() >= crowdedRange &&
+		a.direct.exceeds(left/2, left/forecastReach, age) {
+		return &reasonOverloaded
+	}
+	if interactive && r.runQueue.refuses(pending, left/2, age) {
+		return &reasonShortOfCPU
 	}
 	return nil
 }
