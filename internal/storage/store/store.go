@@ -16,7 +16,9 @@ import (
 	iofs "io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -248,6 +250,12 @@ func pebbleOptions(o Options) *pebble.Options {
 	// A snapshot falls between the keys of files that are there. Unless those may be
 	// split, it lands on top of them, and compaction rewrites it several times over.
 	options.Experimental.IngestSplit = func() bool { return true }
+	if strings.Contains(os.Getenv("STORE_TRIAL"), "l0") {
+		options.L0CompactionThreshold = 20
+	}
+	if strings.Contains(os.Getenv("STORE_TRIAL"), "raw") {
+		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	}
 	options.EnsureDefaults()
 	return options
 }
