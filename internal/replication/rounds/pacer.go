@@ -10,7 +10,7 @@
 // Time that nobody else wants is not worth saving. So ticks shorten while the machine is nearly idle, and a light load
 // then waits for none.
 //
-// The package reads no clock and does no I/O. See journal/3300-paced-rounds.md and journal/6511-pacing-by-need.md.
+// The package reads no clock and does no I/O. See journals 3300, 6511 and 8300.
 package rounds
 
 import (
@@ -57,9 +57,11 @@ type Load interface {
 	// Crowded reports whether clients are being refused or kept waiting, here or at a follower.
 	Crowded() bool
 
-	// QuickestRound follows the disks and the network. The usual round would also grow when cores are short, and
-	// shorter ticks would make that worse.
+	// QuickestRound follows the disks and the network.
 	QuickestRound() time.Duration
+
+	// UsualRound includes the waits for processors, on every machine that a round passes through.
+	UsualRound() time.Duration
 }
 
 // A Pacer is not safe for concurrent use. Its times are monotonic.
@@ -148,9 +150,13 @@ func (p *Pacer) Took(now time.Duration, cellTime kv.Timestamp, taken int) {
 	}
 }
 
+// longestTick keeps to latencyBudget only while rounds are quick. A tick that is short beside the usual round gains callers
+// little. And what that round takes beyond the quickest is mostly a wait for processors, which more rounds would lengthen.
 func (p *Pacer) longestTick() time.Duration {
-	fits := time.Duration(float64(latencyBudget-p.load.QuickestRound()) / (1 + p.rate*requestDelay.Seconds()))
-	return min(max(fits.Truncate(tickStep), tickStep), MaxTick)
+	quickest, usual := p.load.QuickestRound(), p.load.UsualRound()
+	fits := time.Duration(float64(latencyBudget-quickest) / (1 + p.rate*requestDelay.Seconds()))
+	pays := max(usual/2, usual-quickest)
+	return min(max(fits.Truncate(tickStep), pays.Round(tickStep), tickStep), MaxTick)
 }
 
 // judge takes the result of a test. After many that passed, one that fails may be chance, and is only repeated.

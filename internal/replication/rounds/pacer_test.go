@@ -15,6 +15,7 @@ type model struct {
 	pacer   *Pacer
 	rand    *rand.Rand
 	round   time.Duration
+	delay   time.Duration // What the usual round takes beyond the quickest.
 	crowded bool
 	offset  time.Duration // Of the cell time from the node's own.
 	phase   time.Duration // A round is in phase if its cell time is a multiple of this.
@@ -39,6 +40,7 @@ func newModel(rate float64, callers int) *model {
 
 func (m *model) Crowded() bool                { return m.crowded }
 func (m *model) QuickestRound() time.Duration { return m.round }
+func (m *model) UsualRound() time.Duration    { return m.round + m.delay }
 
 func (m *model) run(d time.Duration) (r result) {
 	m.nextArrival = m.now
@@ -107,6 +109,21 @@ func TestTheTickFollowsTheLoadAndTheLatencyThatIsLeft(t *testing.T) {
 		m.run(3 * time.Second)
 		r, want := m.run(2*time.Second), int(2*time.Second/c.tick)
 		if r.rounds < want*9/10 || r.rounds > want*11/10 || r.longestWait > c.tick {
+			t.Errorf("%+v: got %+v, and want about %d rounds", c, r, want)
+		}
+	}
+}
+
+func TestSlowRoundsGetLongTicksAtAnyRate(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		rate               float64
+		round, delay, tick time.Duration
+	}{{150_000, ms, 3 * ms, 4 * ms}, {150_000, ms, 8 * ms, 8 * ms}, {150_000, ms, 25 * ms, MaxTick}, {20_000, 20 * ms, 0, MaxTick}} {
+		m := newModel(c.rate, 0)
+		m.round, m.delay = c.round, c.delay
+		m.run(time.Second)
+		if r, want := m.run(time.Second), int(time.Second/c.tick); r.rounds < want*9/10 || r.rounds > want*11/10 {
 			t.Errorf("%+v: got %+v, and want about %d rounds", c, r, want)
 		}
 	}
