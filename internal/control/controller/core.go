@@ -191,7 +191,7 @@ func (c *Core) fillView(now time.Time, v *placement.View) {
 			node.Resting = resting || r.Leaving || r.StatusReport.Unfit
 			node.HalfSteady = now.Sub(c.health.pulses[n.ID].faltered) >= c.health.policy.SteadyAfter/2
 			node.Refusing = c.health.pulses[n.ID].refusingReports >= 2
-			node.LoopCapacity = r.StatusReport.Use.LoopCapacity
+			node.LoopCapacity, node.Refused = r.StatusReport.Use.LoopCapacity, r.StatusReport.Use.RefusedPerS
 			node.DiskFull = r.StatusReport.DiskFull
 			node.Room = r.StatusReport.Use.Room()
 			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, partsInTheWay[n.ID], c.formerVotersInTheWay(&r.StatusReport))

@@ -45,7 +45,7 @@ func (p *planning) run() {
 	if len(p.plan.Orders)+len(p.plan.Waits) > 0 || p.plan.NeedsIDs {
 		p.even = false
 	} else if !p.even && planPause(len(p.view.Ranges)) > 0 {
-		p.even = placement.Even(p.view, p.policy, p.plan.Capacities)
+		p.even = placement.Even(p.view, p.policy, p.plan.Experience)
 	}
 }
 
@@ -54,7 +54,7 @@ func (s *inspection) isEven() bool {
 	if planPause(len(s.m.Ranges)) > 0 {
 		return s.even
 	}
-	return placement.Even(s.View, s.policy, s.plan.Capacities)
+	return placement.Even(s.View, s.policy, s.plan.Experience)
 }
 
 // adopt addresses a plan's orders to the ranges' leaders.

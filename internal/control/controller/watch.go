@@ -304,7 +304,7 @@ func (ws *watches) view(now time.Time, w *watch, r cell.Range, h *health) placem
 	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, w, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
 	view.LargeBacklog = w.largeBacklog
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
-		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
+		view.Age, view.Load, view.LoadMiddle, view.TopTag = w.meter.age, w.meter.load, w.meter.middle, w.meter.topTag
 		view.RecentLoad = w.recentLoad(ws.policy)
 		view.HasRecentLoad = w.glance.age >= capacity.Window || view.RecentLoad > ws.policy.SplitLoad
 	}
@@ -337,6 +337,7 @@ type meter struct {
 
 	load, requests int // A second: all the work, and the commands among it.
 	middle         keyspace.Position
+	topTag         cell.TagShare
 }
 
 func (m *meter) read(now time.Time, s *cell.ReplicaStatusReport, window time.Duration) {
@@ -344,7 +345,7 @@ func (m *meter) read(now time.Time, s *cell.ReplicaStatusReport, window time.Dur
 	if m.bounds != s.Range.Bounds || m.term != s.Term || s.Commands < m.commands || work < m.work {
 		*m = meter{bounds: s.Range.Bounds, term: s.Term, started: now, opened: now, commands: s.Commands, work: work}
 	}
-	m.age, m.middle = now.Sub(m.started), s.LoadMiddle
+	m.age, m.middle, m.topTag = now.Sub(m.started), s.LoadMiddle, s.TopTag
 	if elapsed := now.Sub(m.opened); elapsed >= window {
 		m.load, m.requests = int(float64(work-m.work)/elapsed.Seconds()), int(float64(s.Commands-m.commands)/elapsed.Seconds())
 		m.opened, m.commands, m.work = now, s.Commands, work

@@ -34,7 +34,7 @@ func (r *round) balanceLimit() int { return min((r.budget+1)/2, r.running+movesP
 
 // movable reports whether a range may begin a move that can wait.
 func (r *round) movable(rng *Range) bool {
-	return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader))
+	return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) && !r.isTooHotToMove(rng)
 }
 
 // receivesUnhurried reports whether a node is well enough for a replica that could also stay where it is.

@@ -291,6 +291,8 @@ func anyNode(*Node) bool { return true }
 // A cost lists what counts against a choice, the weightiest first.
 type cost [5]int
 
+func (c cost) isLess(other cost) bool { return slices.Compare(c[:], other[:]) < 0 }
+
 // best remembers the first of the cheapest choices offered.
 type best[T any] struct {
 	value T
@@ -299,7 +301,7 @@ type best[T any] struct {
 }
 
 func (b *best[T]) offer(value T, c cost) {
-	if !b.found || slices.CompareFunc(c[:], b.cost[:], cmp.Compare) < 0 {
+	if !b.found || c.isLess(b.cost) {
 		*b = best[T]{value, c, true}
 	}
 }

@@ -17,7 +17,8 @@ import (
 // See journal/7000-a-lost-cell-at-the-peak.md.
 const (
 	// negligibleShare leaves a leader its smallest ranges, which together have less than this part of its load.
-	negligibleShare = 10
+	negligibleShare        = 10
+	negligibleBesideHotTag = 100
 
 	// shiftMemory is how long a range that was handed over for load stays. Near a cell's capacity, loads come in bursts, and
 	// each measurement would undo the last.
@@ -54,27 +55,46 @@ func awaitsLoads(v View, p Policy) bool {
 // leadByLoad gives each copyset the leaders that its load needs.
 func (r *round) leadByLoad() {
 	sets := r.copysets()
-	led := map[cell.NodeID]int{}   // The copysets in which each node leads.
-	loads := map[cell.NodeID]int{} // In all of them, because a node has one event loop.
-	r.leadsHotTag = map[cell.NodeID]bool{}
+	led := leaderCounts{byNode: map[cell.NodeID]int{}, byMachine: map[string]int{}}
+	served, loads := map[cell.NodeID]int{}, map[cell.NodeID]int{} // In all copysets, because a node has one event loop.
+	r.anchors = map[cell.NodeID]anchor{}
 	for i := range sets {
-		for _, rng := range sets[i].ranges {
-			if r.hasHotTag(rng, sets[i]) {
-				r.leadsHotTag[cmp.Or(r.handovers[rng.ID].to, rng.Leader)] = true
-			}
-		}
 		sets[i] = r.withEstimatedLoads(sets[i])
-		for _, id := range r.leadersOf(sets[i]) {
-			led[id]++
-		}
+		r.noteAnchors(sets[i])
+		r.countLeaders(led, r.leadersOf(sets[i]), 1)
 		for _, rng := range sets[i].ranges {
-			loads[cmp.Or(r.handovers[rng.ID].to, rng.Leader)] += rng.RecentLoad
+			served[r.leaderToBe(rng)] += rng.RecentLoad
 		}
 	}
+	for i := range sets {
+		sets[i] = r.withRefusals(sets[i], served)
+		for _, rng := range sets[i].ranges {
+			loads[r.leaderToBe(rng)] += rng.offeredLoad()
+		}
+	}
+	r.spreadReceivers(sets, loads)
 	for _, set := range sets {
-		if r.isAtRest(set) && !r.addLeader(set, loads) {
+		if !r.isAtRest(set) {
+			continue
+		}
+		busiest := slices.MaxFunc(set.ranges, func(a, b *Range) int { return cmp.Compare(loads[a.Leader], loads[b.Leader]) }).Leader
+		r.learnCapacity(busiest, served[busiest])
+		if !r.addLeader(set, loads) {
 			r.gatherLeaders(set, led, loads)
 		}
+	}
+}
+
+// leaderCounts says in how many copysets each node leads, and the sum of that for each machine.
+type leaderCounts struct {
+	byNode    map[cell.NodeID]int
+	byMachine map[string]int
+}
+
+func (r *round) countLeaders(led leaderCounts, leaders []cell.NodeID, n int) {
+	for _, id := range leaders {
+		led.byNode[id] += n
+		led.byMachine[r.machineOf(id)] += n
 	}
 }
 
@@ -103,7 +123,7 @@ func (r *round) copysets() (sets []*copyset) {
 // leadersOf returns the nodes that will lead in a copyset once the hand-overs that have been ordered are done.
 func (r *round) leadersOf(s *copyset) []cell.NodeID {
 	return slices.DeleteFunc(slices.Clone(s.voters), func(id cell.NodeID) bool {
-		return !slices.ContainsFunc(s.ranges, func(rng *Range) bool { return cmp.Or(r.handovers[rng.ID].to, rng.Leader) == id })
+		return !slices.ContainsFunc(s.ranges, func(rng *Range) bool { return r.leaderToBe(rng) == id })
 	})
 }
 
@@ -125,94 +145,129 @@ func (r *round) isAtRest(set *copyset) bool {
 	})
 }
 
-// couldTake reports whether a voter is well enough to be handed a range by a leader that has too much to do. What a node
-// refuses is not in its load, so an overloaded one can look idle.
-func (b *board) couldTake(id cell.NodeID, rng *Range) bool {
-	n := b.node(id)
-	return (n.Health == Steady || n.HalfSteady) && n.mayLead() && !n.Refusing && rng.Settled() && !slices.Contains(rng.Lagging, id)
+// couldTake reports whether a voter is well enough to be handed a range for the sake of load.
+func (r *round) couldTake(id cell.NodeID, rng *Range) bool {
+	n := r.node(id)
+	isWell := (n.Health == Steady || n.HalfSteady) && n.mayLead() && !n.Refusing
+	isReliable := !r.isLessReliable(id, rng.Leader) || r.node(rng.Leader).isStrained()
+	return isWell && isReliable && rng.Settled() && !slices.Contains(rng.Lagging, id)
 }
 
-// addLeader relieves a copyset's busiest leader, and reports whether that has too much to do. It hands over a range if that
-// evens out the load, and otherwise splits one that has most of it.
+// addLeader relieves the busiest leader of a copyset that can be relieved, and reports whether any has too much to do.
 func (r *round) addLeader(set *copyset, loads map[cell.NodeID]int) (overloaded bool) {
-	total := 0
-	for _, rng := range set.ranges {
-		total += rng.RecentLoad
-	}
-	from := slices.MaxFunc(set.ranges, func(a, b *Range) int { return cmp.Compare(loads[a.Leader], loads[b.Leader]) }).Leader
-	r.learnCapacity(from, loads[from])
-	if loads[from] <= r.loadLimit(set) && !r.leadsHotTag[from] {
+	limit := r.loadLimit(set)
+	leaders := slices.DeleteFunc(r.leadersOf(set), func(id cell.NodeID) bool { return loads[id] <= limit && r.hotLoad(id) == 0 })
+	if len(leaders) == 0 {
 		return false
 	}
 	if slices.ContainsFunc(set.ranges, func(rng *Range) bool { return !rng.HasRecentLoad }) {
 		return true // A range that has just changed looks idle.
 	}
 	r.rememberLoads(set)
-	led := slices.DeleteFunc(slices.Clone(set.ranges), func(rng *Range) bool { return rng.Leader != from })
-	slices.SortStableFunc(led, func(a, b *Range) int { return cmp.Compare(b.RecentLoad, a.RecentLoad) })
-	if busiest := led[0]; r.isWorthSplitting(busiest, set) {
-		r.orderSplit(busiest, splitPoint(busiest, total, len(set.voters)), busiest.Settled()) // A surge cannot wait for a repair.
-	}
-	rest := set.sum(from, func(rng *Range) int { return rng.RecentLoad })
-	for _, rng := range led {
-		if rest*negligibleShare < loads[from] {
-			break
-		}
-		rest -= rng.RecentLoad
-		if _, recent := r.shifted[rng.ID]; recent {
-			continue
-		}
-		var choice best[cell.NodeID]
-		for _, id := range without(set.voters, from) {
-			if r.couldTake(id, rng) {
-				choice.offer(id, cost{loads[id]})
-			}
-		}
-		// Each hand-over clearly lowers the sum of the squares of the loads, so none is undone.
-		gap := loads[from] - loads[choice.value]
-		if choice.found && !r.busy(rng) && rng.RecentLoad > 0 && 2*gap >= 3*rng.RecentLoad && 5*gap >= loads[from] {
-			r.handOver(rng, choice.value)
-			r.shifted[rng.ID] = r.now
-			loads[from] -= rng.RecentLoad
-			loads[choice.value] += rng.RecentLoad
+	slices.SortStableFunc(leaders, func(a, b cell.NodeID) int { return cmp.Compare(loads[b], loads[a]) })
+	for _, from := range leaders {
+		if r.isAtRest(set) {
+			r.relieveLeader(set, from, loads)
 		}
 	}
 	return true
 }
 
-// isWorthSplitting reports whether a range has far more than one voter's share of its copyset's load. A split is never
+// relieveLeader splits a range that has most of a copyset's load, and hands over those that would even the load out.
+func (r *round) relieveLeader(set *copyset, from cell.NodeID, loads map[cell.NodeID]int) {
+	led := slices.DeleteFunc(slices.Clone(set.ranges), func(rng *Range) bool { return rng.Leader != from })
+	slices.SortStableFunc(led, func(a, b *Range) int { return cmp.Compare(b.RecentLoad, a.RecentLoad) })
+	if busiest, shared := led[0], r.withoutHotTags(set); r.isWorthSplitting(busiest, set, shared) {
+		r.orderSplit(busiest, splitPoint(busiest, shared), busiest.Settled()) // A surge cannot wait for a repair.
+	}
+	negligible := negligibleShare
+	if r.hotLoad(from) > 0 {
+		negligible = negligibleBesideHotTag
+	}
+	rest := set.sum(from, (*Range).offeredLoad)
+	for _, rng := range led {
+		if rest*negligible < loads[from] {
+			break
+		}
+		load := rng.offeredLoad()
+		rest -= load
+		if _, recent := r.shifted[rng.ID]; recent || r.isAnchored(rng) || r.busy(rng) || load == 0 {
+			continue
+		}
+		var choice best[cell.NodeID]
+		for _, id := range without(set.voters, from) {
+			if r.couldTake(id, rng) {
+				choice.offer(id, cost{loads[id] + hotHeadroom*max(0, r.hotLoad(id)-r.hotLoad(from))})
+			}
+		}
+		// Each hand-over clearly lowers the sum of the squares of the loads, so none is undone.
+		if gap := loads[from] - choice.cost[0]; choice.found && 2*gap >= 3*load && 5*gap >= loads[from] {
+			r.shift(rng, choice.value, loads)
+		}
+	}
+}
+
+// shift hands a range over for the sake of load.
+func (r *round) shift(rng *Range, to cell.NodeID, loads map[cell.NodeID]int) {
+	r.handOver(rng, to)
+	r.shifted[rng.ID] = r.now
+	loads[rng.Leader] -= rng.offeredLoad()
+	loads[to] += rng.offeredLoad()
+}
+
+// total adds up a measure of all the ranges.
+func (s *copyset) total(measure func(*Range) int) (sum int) {
+	for _, rng := range s.ranges {
+		sum += measure(rng)
+	}
+	return sum
+}
+
+func (r *Range) recentLoad() int { return r.RecentLoad }
+
+// withoutHotTags returns the part of a copyset that is left to share, once each hot tag with more than a voter's share has a voter.
+func (r *round) withoutHotTags(set *copyset) *copyset {
+	total, rest := set.total((*Range).recentLoad), &copyset{voters: set.voters}
+	for _, rng := range set.ranges {
+		if r.isAnchored(rng) && r.hotLoad(rng.Leader)*len(set.voters) > total {
+			rest.voters = without(rest.voters, rng.Leader)
+		} else {
+			rest.ranges = append(rest.ranges, rng)
+		}
+	}
+	return rest
+}
+
+// isWorthSplitting reports whether a range has far more than one voter's share of the shared part of its copyset. A split is never
 // undone, so once each voter could lead a range of the table, the load must have lasted.
-func (r *round) isWorthSplitting(rng *Range, set *copyset) bool {
-	if rng.LargeBacklog > 0 { // A split would copy it, at the worst time.
+func (r *round) isWorthSplitting(rng *Range, set, shared *copyset) bool {
+	if rng.LargeBacklog > 0 || !slices.Contains(shared.ranges, rng) { // A split would copy a backlog, at the worst time.
 		return false
 	}
-	total, siblings := 0, 0
-	for _, other := range set.ranges {
-		total += other.peakLoad()
-		siblings += oneIf(other.Bounds.Table == rng.Bounds.Table)
-	}
+	siblings := set.total(func(other *Range) int { return oneIf(other.Bounds.Table == rng.Bounds.Table) })
 	load, limit, voters := rng.RecentLoad, r.loadLimit(set), len(set.voters)
 	if siblings >= voters {
 		load, limit = min(load, rng.Load), r.policy.SplitLoad
 	}
-	return load > limit && 5*load*voters > 7*total && siblings < maxLoadFactor*voters
+	return load > limit && 5*load*len(shared.voters) > 7*shared.total((*Range).peakLoad) && siblings < maxLoadFactor*voters
 }
 
 // splitPoint returns where to split a range so that each voter can lead an equal share of its copyset's load. It is zero,
 // and so refused, if one tag has most of the range's load.
-func splitPoint(rng *Range, total, voters int) keyspace.Position {
-	shares := (rng.RecentLoad*voters + total/2) / total
-	if rng.LoadMiddle == 0 || shares <= 2 {
+func splitPoint(rng *Range, set *copyset) keyspace.Position {
+	total := set.total((*Range).recentLoad)
+	shares := (rng.RecentLoad*len(set.voters) + total/2) / total
+	if rng.LoadMiddle == 0 || rng.TopTag.Percent > 0 || shares <= 2 {
 		return rng.LoadMiddle
 	}
 	return rng.Bounds.First + width(rng)/keyspace.Position(shares) // Tags are hashed, so load follows width.
 }
 
-// gatherLeaders gives all the ranges of a quiet copyset to one voter. It prefers one that leads in few other copysets, and
-// then the one that needs the fewest hand-overs.
+// gatherLeaders gives the ranges of a quiet copyset to one voter. It prefers one that runs streams, since those stay where they are,
+// then one that leads in few other copysets and whose machine does, and then the one that needs the fewest hand-overs.
 //
-// That only saves some CPU, and each hand-over restarts the range's streams and keepers. So it waits while a sickness may undo it.
-func (r *round) gatherLeaders(set *copyset, led, loads map[cell.NodeID]int) {
+// That only saves some CPU, so it waits while a sickness may undo it.
+func (r *round) gatherLeaders(set *copyset, led leaderCounts, loads map[cell.NodeID]int) {
 	if slices.ContainsFunc(set.voters, func(id cell.NodeID) bool { return r.node(id).MayRelapse }) {
 		return
 	}
@@ -227,23 +282,19 @@ func (r *round) gatherLeaders(set *copyset, led, loads map[cell.NodeID]int) {
 	if len(leaders) > 1 && total > r.loadLimit(set)/2 {
 		return
 	}
+	r.countLeaders(led, leaders, -1)
+	defer func() { r.countLeaders(led, r.leadersOf(set), 1) }()
 	var choice best[cell.NodeID]
 	for _, id := range set.voters {
-		added := total - set.sum(id, (*Range).peakLoad)
-		if r.node(id).mayLead() && (added == 0 || loads[id]+added <= r.loadLimit(set) && !r.leadsHotTag[id]) {
-			elsewhere := led[id] - oneIf(slices.Contains(leaders, id))
-			choice.offer(id, cost{elsewhere, -set.sum(id, func(*Range) int { return 1 }), -set.sum(id, (*Range).peakLoad)})
+		own := set.sum(id, (*Range).peakLoad)
+		isReliable := !slices.ContainsFunc(leaders, func(leader cell.NodeID) bool { return r.isLessReliable(id, leader) })
+		if r.node(id).mayLead() && isReliable && (own == total || loads[id]+total-own <= r.loadLimit(set) && r.hotLoad(id) == 0) {
+			streams := set.sum(id, func(rng *Range) int { return oneIf(rng.runsStreams()) })
+			choice.offer(id, cost{-streams, led.byNode[id], led.byMachine[r.machineOf(id)], -set.sum(id, func(*Range) int { return 1 }), -own})
 		}
 	}
-	if !choice.found {
-		return
-	}
-	for _, id := range leaders {
-		led[id]--
-	}
-	led[choice.value]++
 	for _, rng := range set.ranges {
-		if rng.Leader != choice.value {
+		if choice.found && rng.Leader != choice.value && !rng.runsStreams() {
 			r.handOver(rng, choice.value)
 			loads[choice.value] += rng.RecentLoad
 		}

@@ -50,7 +50,7 @@ func TestLayoutIsSoundAndFinal(t *testing.T) {
 			next = r.Bounds.Last + 1
 			v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: r.Replicas[0].ID.Node()})
 		}
-		if next != 0 || !placement.Even(v, policy, nil) {
+		if next != 0 || !placement.Even(v, policy, placement.Experience{}) {
 			t.Fatalf("the layout stops short at %x, or would be moved: %v", next, ranges)
 		}
 	})

@@ -16,7 +16,7 @@ type Plan struct {
 	NeedsIDs bool // A split waits for Grant.
 
 	CrampedSplits []CrampedSplit
-	Capacities    Capacities // That it went by.
+	Experience    Experience // That it went by.
 }
 
 // A CrampedSplit is a split that a span needs, and that waits until some nodes have room to copy the range's backlog.
@@ -56,9 +56,24 @@ type Planner struct {
 	shortSince map[cell.NodeID]time.Time  // See noteShortages.
 	spareIDs   []cell.RangeID
 
-	// See surge.go.
-	surges     []measuredLoad
-	capacities Capacities
+	surges      []measuredLoad               // See surge.go.
+	lastLeaders map[cell.RangeID]cell.NodeID // See losses.go.
+	Experience
+}
+
+// Experience is what a Planner has learned of its nodes. The zero value is none.
+type Experience struct {
+	capacities map[cell.NodeID]nodeCapacity
+	losses     map[cell.NodeID][]time.Time // When each lost leaderships that it was not asked for.
+}
+
+func (e Experience) clone() Experience {
+	c := Experience{capacities: map[cell.NodeID]nodeCapacity{}, losses: map[cell.NodeID][]time.Time{}}
+	maps.Copy(c.capacities, e.capacities)
+	for id, times := range e.losses {
+		c.losses[id] = slices.Clone(times)
+	}
+	return c
 }
 
 // NewPlanner returns a Planner that has ordered nothing.
@@ -71,7 +86,8 @@ func NewPlanner(p Policy) *Planner {
 		shifted:   map[cell.RangeID]time.Time{},
 		cutLinks:  map[Link]time.Time{},
 
-		capacities: Capacities{},
+		lastLeaders: map[cell.RangeID]cell.NodeID{},
+		Experience:  Experience{}.clone(),
 	}
 }
 
@@ -95,7 +111,7 @@ type round struct {
 	// they lead for now, while clients work off the backlog of one stall.
 	shaken map[cell.NodeID]bool
 
-	leadsHotTag map[cell.NodeID]bool // See hasHotTag.
+	anchors map[cell.NodeID]anchor
 
 	sharedBytes   sharing     // See isCrowded.
 	shareLimit    uint64      // The most that two nodes should share.
@@ -107,6 +123,7 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	r := &round{Planner: p, board: newBoard(v, p.policy), now: now, shaken: map[cell.NodeID]bool{}, copysetCounts: map[int]int{}}
 	p.forget(now, v)
 	p.noteShortages(now, v)
+	p.noteLosses(now, r.board)
 	r.setBudget()
 	for i := range v.Ranges {
 		r.followMove(&v.Ranges[i])
@@ -142,7 +159,7 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 			r.plan.Orders = append(r.plan.Orders, order)
 		}
 	}
-	r.plan.Capacities = maps.Clone(p.capacities)
+	r.plan.Experience = p.clone()
 	return r.plan
 }
 
@@ -155,6 +172,7 @@ func (p *Planner) forget(now time.Time, v View) {
 	maps.DeleteFunc(p.moves, func(id cell.RangeID, _ move) bool { return !present[id] })
 	maps.DeleteFunc(p.splits, func(id cell.RangeID, _ cell.Order) bool { return !present[id] })
 	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
+	maps.DeleteFunc(p.lastLeaders, func(id cell.RangeID, _ cell.NodeID) bool { return !present[id] })
 	maps.DeleteFunc(p.shifted, func(_ cell.RangeID, at time.Time) bool { return now.Sub(at) >= shiftMemory })
 	p.surges = slices.DeleteFunc(p.surges, func(m measuredLoad) bool { return now.Sub(m.at) >= surgeMemory })
 	maps.DeleteFunc(p.capacities, func(_ cell.NodeID, c nodeCapacity) bool { return now.Sub(c.at) >= capacityMemory })
@@ -182,8 +200,8 @@ func (r *round) busy(rng *Range) bool {
 }
 
 // Even reports whether nothing is left to order, nor will be once the nodes
-// that are recovering have become steady. The capacities are those of the latest plan.
-func Even(v View, p Policy, learned Capacities) bool {
+// that are recovering have become steady. The experience is that of the latest plan.
+func Even(v View, p Policy, learned Experience) bool {
 	if awaitsLoads(v, p.WithDefaults()) {
 		return false
 	}
@@ -197,7 +215,7 @@ func Even(v View, p Policy, learned Capacities) bool {
 		v.Ranges[i].Lagging, v.Ranges[i].Age = nil, p.WithDefaults().SteadyAfter
 	}
 	planner := NewPlanner(p)
-	maps.Copy(planner.capacities, learned)
+	planner.Experience = learned.clone()
 	plan := planner.Plan(time.Time{}, v)
 	return len(plan.Orders) == 0 && len(plan.Waits) == 0 && !plan.NeedsIDs
 }

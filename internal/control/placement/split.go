@@ -43,8 +43,9 @@ func (r *round) split(table []Range) (growing bool) {
 		if rng.LargeBacklog > 0 {
 			continue
 		}
-		wide := len(table) < enough && width(rng) > widest/4*3 && rng.holdsUserData()
-		unfair := rng.holdsUserData() && r.exceeds(rng.Bounds, share)
+		mayEvenOut := rng.holdsUserData() && !r.isTooHotToMove(rng)
+		wide := mayEvenOut && len(table) < enough && width(rng) > widest/4*3
+		unfair := mayEvenOut && r.exceeds(rng.Bounds, share)
 		growing = growing || (wide || unfair) && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
 		case measured && r.needsSplitToFit(rng):

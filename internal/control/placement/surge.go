@@ -18,7 +18,22 @@ const surgeMemory = 4 * time.Second
 type measuredLoad struct {
 	bounds keyspace.Bounds
 	load   int
+	topTag cell.TagShare
+	oneTag bool
 	at     time.Time
+}
+
+// within returns the part of the load that falls in some bounds, and whether one tag has most of that.
+func (m measuredLoad) within(bounds keyspace.Bounds) (load int, oneTag bool) {
+	if bounds == m.bounds {
+		return m.load, m.oneTag
+	}
+	top := m.load * m.topTag.Percent / 100
+	others := int(float64(m.load-top) * widthOf(bounds) / widthOf(m.bounds)) // Tags are hashed, so their load follows width.
+	if !bounds.Contains(bounds.Table, m.topTag.Position) {
+		top = 0
+	}
+	return top + others, top > 2*others
 }
 
 // surgeAt returns the remembered load of a range, or of the one that it was split from.
@@ -34,7 +49,7 @@ func (p *Planner) surgeAt(rng *Range) (measuredLoad, bool) {
 func (r *round) rememberLoads(set *copyset) {
 	for _, rng := range set.ranges {
 		if _, known := r.surgeAt(rng); !known {
-			r.surges = append(r.surges, measuredLoad{rng.Bounds, rng.RecentLoad, r.now})
+			r.surges = append(r.surges, measuredLoad{rng.Bounds, rng.RecentLoad, rng.TopTag, rng.isOneTag(), r.now})
 		}
 	}
 }
@@ -50,13 +65,30 @@ func (r *round) withEstimatedLoads(set *copyset) *copyset {
 			continue
 		}
 		if m, known := r.surgeAt(rng); known {
+			load, oneTag := m.within(rng.Bounds)
 			estimate := *rng
-			estimate.RecentLoad, estimate.HasRecentLoad = int(float64(m.load)*widthOf(rng.Bounds)/widthOf(m.bounds)), true
+			estimate.RecentLoad, estimate.HasRecentLoad, estimate.estimatedAsMany = load, true, !oneTag
 			ranges[i] = &estimate
 		}
 	}
 	return &copyset{voters: set.voters, ranges: ranges}
 }
+
+// withRefusals returns a copyset whose ranges share what their leaders refuse, in proportion to what they serve. Retries count
+// too, so no more is believed than as much again.
+func (r *round) withRefusals(set *copyset, served map[cell.NodeID]int) *copyset {
+	ranges := slices.Clone(set.ranges)
+	for i, rng := range ranges {
+		if n, all := r.node(rng.Leader), served[rng.Leader]; n.Refused > 0 && all > 0 {
+			ranges[i] = new(*rng)
+			ranges[i].refused = rng.RecentLoad * min(n.Refused, all) / all
+		}
+	}
+	return &copyset{voters: set.voters, ranges: ranges}
+}
+
+// offeredLoad is what a range would serve if its leader had room. Leaders are evened out by it, or one that refuses would look idle.
+func (r *Range) offeredLoad() int { return r.RecentLoad + r.refused }
 
 // A slow machine, or costly commands, can overload a leader below Policy.SplitLoad. It shows that by a busy event loop, and
 // then by refusing clients.
@@ -71,9 +103,7 @@ const (
 	warnedShare = 4
 )
 
-// Capacities is what a Planner has learned of the most that its nodes can run.
-type Capacities map[cell.NodeID]nodeCapacity
-
+// A nodeCapacity is the most that a node can run.
 type nodeCapacity struct {
 	load    int
 	at      time.Time
@@ -101,10 +131,4 @@ func (r *round) loadLimit(set *copyset) int {
 		}
 	}
 	return limit
-}
-
-// hasHotTag reports whether one tag has so much of a range's load that its leader should have no other work. No split could
-// relieve that leader if the tag became still more popular.
-func (r *round) hasHotTag(rng *Range, set *copyset) bool {
-	return rng.LoadMiddle == 0 && rng.RecentLoad > r.policy.SplitLoad/leastCapacityShare && rng.RecentLoad > r.loadLimit(set)/2
 }

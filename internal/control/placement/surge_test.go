@@ -88,10 +88,10 @@ func TestABusyCellIsNotEvenWhileALoadIsBeingMeasured(t *testing.T) {
 		v.Ranges = append(v.Ranges, placement.Range{Range: r, Leader: 1, Age: time.Minute, HasRecentLoad: true})
 	}
 	v.Ranges[0].RecentLoad = 40_000
-	if !placement.Even(v, placement.Policy{}, nil) {
+	if !placement.Even(v, placement.Policy{}, placement.Experience{}) {
 		t.Fatal("a cell whose leader can carry its load is not even")
 	}
-	if v.Ranges[1].HasRecentLoad = false; placement.Even(v, placement.Policy{}, nil) {
+	if v.Ranges[1].HasRecentLoad = false; placement.Even(v, placement.Policy{}, placement.Experience{}) {
 		t.Error("the cell is even, though its leader may turn out to have too much to do")
 	}
 }
@@ -127,7 +127,7 @@ func TestACellIsEvenWhileItsLeadersAreKeptApartForAnEarlierOverload(t *testing.T
 	handOver(planner, time.Time{}, v)
 	v.Nodes[0].Refusing = false
 	plan, leaders := handOver(planner, time.Time{}.Add(time.Minute), v)
-	if len(plan.Orders) > 0 || !placement.Even(v, placement.Policy{}, plan.Capacities) {
+	if len(plan.Orders) > 0 || !placement.Even(v, placement.Policy{}, plan.Experience) {
 		t.Errorf("the cell is not even, with the leaders %v and the orders %+v", leaders, plan.Orders)
 	}
 }

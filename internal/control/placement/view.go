@@ -49,6 +49,7 @@ type Node struct {
 	// Refusing says that it has refused clients for load before each of its last two reports.
 	Refusing bool
 
+	Refused      int // Requests a second, lately.
 	LoopCapacity int // See cell.Use.
 
 	// HalfSteady says that it has been well for half of Policy.SteadyAfter, which is enough to relieve a busy leader.
@@ -118,10 +119,14 @@ type Range struct {
 	Lopsided   bool
 	Load       int // Commands a second, sustained. A stream's writes count too.
 	LoadMiddle keyspace.Position
+	TopTag     cell.TagShare
 
 	// RecentLoad is like Load, but over the last few seconds. So it is known sooner after a split or a change of leader.
 	RecentLoad    int
 	HasRecentLoad bool
+
+	estimatedAsMany bool // RecentLoad is an estimate, by which no one tag fills the range. It may have no LoadMiddle yet.
+	refused         int  // Its estimated part of its leader's Node.Refused.
 
 	LargeBacklog uint64 // See cell.ReplicaStatusReport.
 }

@@ -174,6 +174,7 @@ type ReplicaStatusReport struct {
 	Commands   uint64            `json:"commands,omitempty"`    // Run since it began to lead.
 	Streamed   uint64            `json:"streamed,omitempty"`    // Its work for streams since then, in commands' worth.
 	LoadMiddle keyspace.Position `json:"load_middle,omitempty"` // Halves its recent load; zero if no position does.
+	TopTag     TagShare          `json:"top_tag,omitzero"`      // Zero unless one tag has much of that load.
 	Behind     []NodeID          `json:"behind,omitempty"`      // Replicas that have not caught up.
 
 	// RefusesWrites says that the leader has no majority with disk space.
@@ -184,6 +185,12 @@ type ReplicaStatusReport struct {
 
 	// Stalled says that an entry has been uncommitted for seconds. No request is answered meanwhile.
 	Stalled bool `json:"stalled,omitempty"`
+}
+
+// A TagShare is one tag's part of the commands that a range is offered.
+type TagShare struct {
+	Position keyspace.Position `json:"position"`
+	Percent  int               `json:"percent"`
 }
 
 // An Order asks a range's leader for one change. Orders are not stored: the

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/snapshot"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -142,6 +143,7 @@ func (t *leaderState) work() {
 		}
 	}
 	t.advanceTimedWrites()
+	t.load.demand.advance(r.now(), r.state.Range.Bounds)
 	t.queue.Bounds = r.state.Range.Bounds
 	t.queue.Full = t.queue.Len() > 0 && t.full()
 	t.queue.Shed()
@@ -320,7 +322,10 @@ func (r *Replica) SnapshotSent(to cell.ReplicaID, unwanted bool) {
 
 func (t *leaderState) statusReport(s *cell.ReplicaStatusReport) {
 	s.Commands, s.Streamed = t.load.commands, t.load.streamed()
-	s.LoadMiddle = t.load.middle(t.replica.state.Range.Bounds)
+	var top cell.TagShare
+	if s.LoadMiddle, top = t.load.demand.shape(t.replica.state.Range.Bounds); release.IsActive(release.Protocol15) {
+		s.TopTag = top
+	}
 	s.Stalled = t.stalled()
 	s.RefusesWrites = t.full()
 	if size := t.replica.state.Meta.Span.Backlog.Size(); size > largeBacklog {
