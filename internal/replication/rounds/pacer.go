@@ -15,6 +15,8 @@ package rounds
 
 import (
 	"math"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -51,6 +53,20 @@ const (
 	maxUntested = 32
 	maxRetest   = 2 * time.Second
 )
+
+var trial = os.Getenv("TICK_TRIAL")
+
+// phase staggers the ticks of the three cells of a local fleet, in microseconds.
+var phase = func() uint64 {
+	for i, name := range []string{"east", "west", "north"} {
+		for j, arg := range os.Args {
+			if trial == "phase" && (arg == "--data-dir" && strings.Contains(os.Args[j+1], name) || strings.HasPrefix(arg, "--data-dir=") && strings.Contains(arg, name)) {
+				return uint64(i) * 3333
+			}
+		}
+	}
+	return 0
+}()
 
 // Load is what a Pacer needs of an admission.Gate.
 type Load interface {
@@ -136,12 +152,12 @@ func (p *Pacer) Took(now time.Duration, cellTime kv.Timestamp, taken int) {
 		return
 	}
 	p.tick = p.longestTick()
-	if !crowded {
+	if !crowded && p.needed < MaxTick {
 		p.tick = min(p.tick, max(p.needed.Truncate(tickStep), spareTick))
 	}
 	p.due = now + p.tick
 	if crowded || p.trust > 0 { // A first test needs a whole tick.
-		p.due -= time.Duration(uint64(cellTime)%uint64(p.tick.Microseconds())) * time.Microsecond
+		p.due -= time.Duration((uint64(cellTime)+phase)%uint64(p.tick.Microseconds())) * time.Microsecond
 	}
 	if p.untested > 0 {
 		p.untested--
@@ -156,6 +172,16 @@ func (p *Pacer) longestTick() time.Duration {
 	quickest, usual := p.load.QuickestRound(), p.load.UsualRound()
 	fits := time.Duration(float64(latencyBudget-quickest) / (1 + p.rate*requestDelay.Seconds()))
 	pays := max(usual/2, usual-quickest)
+	switch trial {
+	case "old":
+		pays = 0
+	case "10", "phase":
+		return MaxTick
+	case "14":
+		return 14 * time.Millisecond
+	case "20":
+		return 20 * time.Millisecond
+	}
 	return min(max(fits.Truncate(tickStep), pays.Round(tickStep), tickStep), MaxTick)
 }
 
