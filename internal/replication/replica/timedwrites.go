@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -26,6 +27,7 @@ type timedWrites struct {
 	asked    int    // How many of them arrived before the ReadIndex that is under way. Zero if none is.
 	number   uint64 // Of that ReadIndex.
 	answered bool   // A majority has answered it.
+	woke     bool   // The stream has been woken for them.
 }
 
 // mustWait reports whether a request is a timed write, or would otherwise overtake one on its tag.
@@ -95,7 +97,7 @@ func (t *leaderState) confirmTimedWrites(number uint64) {
 // advanceTimedWrites queues the requests whose wait is over, and begins a round trip for the rest, unless one is under way.
 func (t *leaderState) advanceTimedWrites() {
 	r, w := t.replica, &t.timedWrites
-	if w.answered && !r.env.Host.CellTimeIsBehind() {
+	if w.answered && !r.env.Host.CellTimeIsBehind() && !t.awaitsStream() {
 		for _, req := range w.takeAsked() {
 			t.enqueueAfterWait(req)
 		}
@@ -110,6 +112,20 @@ func (t *leaderState) advanceTimedWrites() {
 		w.asked = len(w.waiting)
 		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, w.number))
 	}
+}
+
+// awaitsStream reports whether the writes of a table with a lag limit must wait a moment to hear how far behind its standby is.
+func (t *leaderState) awaitsStream() bool {
+	r, w := t.replica, &t.timedWrites
+	until := w.waiting[0].arrived + time.Second
+	if r.state.Meta.Span.Role.LagLimit == 0 || r.now() >= until || t.eval != nil && !t.eval.AwaitsStream() {
+		return false
+	}
+	if r.wakeBy(until); !w.woke {
+		w.woke = true
+		r.env.Host.WakeStreams(r.state.Range.Bounds)
+	}
+	return true
 }
 
 // enqueueAfterWait counts the wait against the request's timeout.

@@ -96,3 +96,23 @@ func (e *Evaluator) statedLag() (lag time.Duration) {
 	}
 	return lag
 }
+
+// streamMayExceedLimit reports whether another range of the stream may have a write waiting that is older than the lag limit.
+func (e *Evaluator) streamMayExceedLimit() bool {
+	span := &e.batch.Meta.Span
+	lag := e.statedLag()
+	return span.Role.LagLimit > 0 && !span.keeperBoundsLoss() && (lag == kv.LagUnknown || lag > span.Role.LagLimit)
+}
+
+// longestRest is about the most by which a stream at rest overstates its lag: two of its intervals, and two round trips.
+const longestRest = 3 * time.Second
+
+// AwaitsStream reports whether writes would be refused for their lag limit, though the stream may only be at rest, or new
+// to this leader. Once woken, it would soon show that.
+func (e *Evaluator) AwaitsStream() bool {
+	lag := e.statedLag()
+	if lag == kv.LagUnknown {
+		lag = e.now.Mono - e.opened
+	}
+	return e.streamMayExceedLimit() && lag < longestRest && e.backlogAge() <= e.batch.Meta.Span.Role.LagLimit
+}
