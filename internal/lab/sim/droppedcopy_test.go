@@ -187,9 +187,6 @@ func TestStoryANextStandbyListsTheDeletesThatWereAheadOfItsBackfill(t *testing.T
 }
 
 func TestStoryANextStandbyDoubtsNoKeyThatItsBackfillHadYetToCopy(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7100", Symptom: `the salvage doubts live keys: .*item-59`}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		list := l.salvageOf(l.failOverInMidBackfill(home, standby, true))
 		isLive := func(name string) bool { return strings.HasPrefix(name, "item-") }
@@ -198,9 +195,6 @@ func TestStoryANextStandbyDoubtsNoKeyThatItsBackfillHadYetToCopy(t *testing.T) {
 }
 
 func TestStoryANextStandbyListsADeleteInARangeThatItsBackfillHadNotBegun(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7100", Symptom: `the salvage leaves out a delete: \{written:\[lost\]`}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		list := l.salvageOf(l.failOverInMidBackfill(home, standby, false))
 		l.must(slices.Contains(slices.Concat(list.deleted, list.maybeDeleted), "taken"), "the salvage leaves out a delete: %+v", list)
