@@ -44,3 +44,10 @@ A fleet that is not finalized stores no such mark, and has only the shards' half
 ## Not covered
 
 A cold home that is adopted with no sign of old disks, as with `--not-restored`, is taken at the operator's word, as P26 says.
+
+## What independent checks changed
+
+A tester adopted an old copy of the archive, and repeated a cancel that it had lost. That freed the order's units twice. So spans of the archive become `uncounted` too (`Span.CountsUnits`). Their carts cannot be read, changed or listed until the repair.
+
+A review found `TestStoryAColdHomeIsAdoptedWheneverItsStandbyIsFailedOver` looser than before. After a power cut, it again requires the home to serve unasked within 7 s.
+After a restore, it lets an operator adopt the cell's other spans first. The old test was not wrong: that is availability which [holding a restored cell](8503-a-restored-cell-is-closed-as-a-whole.md) has cost.

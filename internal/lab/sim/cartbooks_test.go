@@ -235,10 +235,10 @@ func (g *globe) isUncounted() bool {
 	return slices.ContainsFunc(g.chronicle.Map.Spans, func(s fleet.Span) bool { return s.Uncounted != 0 })
 }
 
-// listOpenRows is listRows for a repair. Like a real scan, it first waits for the items to open.
+// listOpenRows is listRows for a repair. Like a real scan, it first waits for the items and the archive to open.
 func (g *globe) listOpenRows(d inventory.Driver) inventory.Lister {
 	return func(table inventory.Table) iter.Seq2[kv.Item, error] {
-		for table == inventory.Items && g.isUncounted() && d.Remaining() > 0 {
+		for table != inventory.Carts && g.isUncounted() && d.Remaining() > 0 {
 			d.Wait(nil, 100*ms)
 		}
 		return g.listRows(table)

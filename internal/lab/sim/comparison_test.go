@@ -161,8 +161,11 @@ func TestStoryAColdHomeIsAdoptedWheneverItsStandbyIsFailedOver(t *testing.T) {
 					}
 					giveUp := l.now + 7*time.Second
 					l.must(l.until(giveUp-l.now, func() bool { return l.watched().Epoch > old.Epoch }), "the home was not adopted unasked")
-					for !l.answersWithin(time.Second, old.Home, kv.Op{Kind: kv.Get, Key: []byte(lateOrder)}) {
+					for !l.answersWithin(min(time.Second, giveUp-l.now), old.Home, kv.Op{Kind: kv.Get, Key: []byte(lateOrder)}) {
 						l.must(l.now < giveUp, "the home is still closed")
+						if fault != "a restore" {
+							continue
+						}
 						l.adoptHomesThatWentBack() // Its other spans may have found a restore, and then hold the whole cell closed.
 					}
 					l.mustHaveAdopted(old)

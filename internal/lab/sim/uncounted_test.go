@@ -105,3 +105,36 @@ func TestStoryAShardThatMayHaveLostAReturnOpensOnlyByARepair(t *testing.T) {
 		panic(stopped{}) // The usual end of a run needs the old cell, whose replay would open the shard.
 	})
 }
+
+func TestStoryAnArchiveThatMayHaveLostACancelFreesNoUnitTwice(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Second, func(sh *shop) {
+		sh.cell = sh.site(sh.spanOfMugs().Home.Cell) // It has no part in the loss.
+		var id inventory.CartID
+		spanOfOrder := func() fleet.Span {
+			tag := "{" + id.String()[:len(id.Cell)+10] + "}" // Its cell, and most of its date.
+			s, _ := sh.chronicle.Map.SpanAt(inventory.Archive.Name(shopName), keyspace.PositionOf([]byte(tag)))
+			return s
+		}
+		for id = sh.newID(); spanOfOrder().Home.Cell == sh.cell.name; id = sh.newID() {
+			sh.wait(100 * ms)
+		}
+		sh.gives("")(sh.inv.Place(sh.driver(), id, mugs(shopStock), nil, false))
+		sh.wait(time.Minute)
+		sh.victim = sh.site(spanOfOrder().Home.Cell)
+		goBack := sh.victim.prepareRestore()
+		sh.gives("")(sh.inv.Cancel(sh.driver(), id, false))
+		sh.wait(time.Minute)
+		sh.sell(shopStock, nil, false)
+		goBack()
+		sh.wait(20 * time.Second)
+		sh.adoptHomesThatWentBack()
+		sh.wait(5 * time.Second)
+		_, _ = sh.inv.Cancel(shopDriver{sh, sh.now + 3*time.Second}, id, false)
+		sh.mustSellNoMug()
+
+		sh.settle()
+		sh.repair()
+		sh.mustBe(inventory.Placed, id)
+		panic(stopped{}) // The usual end of a run allows no stock to have been raised.
+	})
+}

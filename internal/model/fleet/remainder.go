@@ -1,6 +1,10 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/inventory"
+)
 
 // A Remainder says how much of its old home's history a failover left a span with. The better ones come later.
 type Remainder int
@@ -39,4 +43,10 @@ func (s Span) FindsLossAfter(previous Span) bool {
 		}
 		return r.Left() != LeftWhole
 	})
+}
+
+// CountsUnits reports whether shards rely on a span's writes to know which units are free. See Span.Uncounted.
+func (s Span) CountsUnits() bool {
+	_, part, _ := inventory.SplitTableName(s.Table)
+	return part == inventory.Items || part == inventory.Archive
 }

@@ -126,8 +126,8 @@ type Span struct {
 	// WentBackIn is the latest epoch that began from a copy which may lack writes of any age, or zero.
 	WentBackIn Epoch `json:"went_back_in,omitempty"`
 
-	// Uncounted is for a span of an inventory's items. It is the last revision that found that the span may have lost a write
-	// which had waited, or zero once a repair has begun since. Its home is closed meanwhile, or it could grant a unit twice.
+	// Uncounted is for a span that CountsUnits. It is the last revision that found that the span may have lost a write
+	// which had waited, or zero once a repair has begun since. Its home is closed meanwhile, or it could free a unit twice.
 	// UncountedBy is set if all that rests on one failover, which left a prefix. Its old home can still show that nothing was lost.
 	Uncounted   Revision   `json:"uncounted,omitempty"`
 	UncountedBy FailoverID `json:"uncounted_by,omitempty"`

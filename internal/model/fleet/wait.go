@@ -11,7 +11,7 @@ const (
 	CodeCold     = "cold"      // The disks may be old, and somebody has yet to confirm that they are not.
 	CodeWentBack = "went_back" // A home has lost writes.
 
-	CodeUncounted    = "uncounted"    // The homes of an inventory's items wait for a repair. See Span.Uncounted.
+	CodeUncounted    = "uncounted"    // Homes of an inventory's items or archive wait for a repair. See Span.Uncounted.
 	CodeUnregistered = "unregistered" // The cell is new, and the directory has yet to take it in.
 )
 

@@ -10,9 +10,10 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
-// An item's home that has lost a grant has those units again, and so has their shard. So a span of items that may have lost a write
-// which waited is closed until a repair has closed every shard. The shards then stay closed until some repair has counted the
-// items. The span also opens if a failover's old home returns, and has no write that it lacks.
+// An item's home that has lost a grant has those units again, and so has their shard. An archive that has lost a cancel lets that
+// free its units again. So a span of either that may have lost a write which waited is closed until a repair has closed every
+// shard. The shards then stay closed until some repair has counted the items. The span also opens if a failover's old home
+// returns, and has no write that it lacks.
 // See journal/8502-what-a-failover-left.md.
 
 // askRepairsEvery is the longest that a repair waits for the items to open, apart from round trips.
@@ -20,7 +21,7 @@ const askRepairsEvery = 500 * time.Millisecond
 
 // withLostCount returns a span's next record, as fleet.Span.Uncounted if it shows a new loss.
 func (d *draft) withLostCount(s, old fleet.Span) fleet.Span {
-	if d.Map.Protocol < release.Protocol15 || s.Lane() != fleet.StockLane || !s.FindsLossAfter(old) {
+	if d.Map.Protocol < release.Protocol15 || !s.CountsUnits() || !s.FindsLossAfter(old) {
 		return s
 	}
 	s.Uncounted, s.UncountedBy = s.Revision, 0

@@ -110,7 +110,7 @@ func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary 
 // nothing else shows that it still has its last writes.
 func (e *Manager) isOldShardHome(s fleet.Span, r fleet.RetiredCopy) bool {
 	table, _ := e.fleet.Table(s.Table)
-	return (table.Shards > 0 || s.Lane() == fleet.StockLane) && r.Failover != 0 && r.Cell == e.config.Name
+	return (table.Shards > 0 || s.CountsUnits()) && r.Failover != 0 && r.Cell == e.config.Name
 }
 
 // markOldShardHome covers the writes that such a copy took while it was cut off from the directory.

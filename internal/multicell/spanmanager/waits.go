@@ -71,10 +71,10 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 	return waits
 }
 
-// waitForRepair is for a home of items that is fleet.Span.Uncounted.
+// waitForRepair is for a home that is fleet.Span.Uncounted.
 func waitForRepair(s fleet.Span) fleet.Wait {
 	name, _, _ := inventory.SplitTableName(s.Table)
-	message := fmt.Sprintf("%s may have lost track of units of inventory %s, so it gives out no more of its items; "+
+	message := fmt.Sprintf("%s may have lost track of units of inventory %s, so some of its items or archived carts are closed; "+
 		"run `cellstone inventory check %[2]s --repair` to count them again", s.Home.Cell, name)
 	if s.UncountedBy != 0 {
 		message += ", unless their old cell returns and shows that nothing was lost"
