@@ -96,6 +96,12 @@ A later run of 60 s, on warm machines and with no fault, served every call. Its 
 The longest lags followed a failed worker or a new receiver. A failure held the stated lag for about 3 s, where the model has 1.3.
 We did not trace the difference. A guess is the new connections' own windows, which open from 32 KiB, and which the model leaves out.
 
+## Two stories that changed
+
+- `TestStoryAStandbyTakesNoFreshnessFromAFrozenHome` cuts its links once the directory has decided, since a relay could bring the news first. An independent reading found it as strict.
+- `TestStoryWorkersThatShareARangeFindNoLossInASoundHome` moved the receiver to have the span taken back, which adoption ends. It now asks for a comparison instead, and asserts the same.
+  With its bug put back, it fails in 4 of 12 seeds that have workers, where the old scene failed in 6. Two of those are among its usual seeds. Holding up the adoption instead caught only 2.
+
 ## What remains
 
 - A stream is still as slow as its slowest range, segment by segment.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
 // Two workers share a range of the home, and one is ahead when the receiver takes the span back. That range has no further
@@ -49,7 +51,10 @@ func TestStoryWorkersThatShareARangeFindNoLossInASoundHome(t *testing.T) {
 			}
 			return united && p.cmd.Table == span.Standby.Table
 		}
-		standby.lead(sc.streamRange(), standby.besides(sc.receiver())[0]) // A new receiver begins by pulling the whole span.
+		// A receiver takes a span back to compare it with its home.
+		compare := map[string]any{"stream": span.Standby.Stream, "copy": span.Standby.Table, "epoch": span.Epoch, "position": span.First}
+		reopen := actor.CallCommand(stream.Address(sc.standby.name, span.Standby.Stream), "reopen", compare)
+		writer.Exec(sc.standby.name, reopen, time.Second, func(kv.Result) {})
 		sc.wait(5 * time.Second)
 		sc.must(united, "the receiver did not take the span back")
 		writeFrom(quarter(3), 2*time.Second)
