@@ -11,6 +11,10 @@
 Redis's `EXPIRE k 0` gives the date 1. An empty row with that date is a tombstone of folder format 6, whose going no feed records.
 A write now stores the date 2 in its place, and no conversion between clocks yields 1. That costs nothing.
 
+The tests of stored tombstones had made theirs by just such a write. Three then failed in the full CI run, and four more passed with no tombstone in them.
+They now put with `eval.TombstoneTTL`, which no client can give (`TestOnlyATestCanStoreATombstone`), and the stories check that they got a tombstone. No generator made any.
+Raising the date in the client would have missed the released clients. Recording every tombstone's going would have given a feed the expiry of a key that was deleted.
+
 ## api-9: "caught up" lacked acknowledged holds
 
 A durable shard shows a change only once a second cell has it, and a hold is acknowledged before that. The range called the first withheld record the end of its log, so 10 of 10 fresh holds were missing.

@@ -100,11 +100,15 @@ func TestStoryAHomeRestoredToWhenItHadNoStandbyTakesNoDeletes(t *testing.T) {
 // watched orders. It returns before a sweep can free them.
 func (l *orderLog) leaveTombstones(c fleet.Copy, names []string, ops ...kv.Op) {
 	for _, key := range watchedOrders(names...) {
-		ops = append(ops, kv.Op{Kind: kv.Put, Key: []byte(key), Until: 1})
+		ops = append(ops, kv.Op{Kind: kv.Put, Key: []byte(key), TTL: eval.TombstoneTTL})
 	}
 	code := kv.NoQuorum
-	l.send(c, kv.Command{Ops: ops}, func(result kv.Result) { code = result.Code })
+	var items []kv.Item
+	l.send(c, kv.Command{Ops: ops}, func(result kv.Result) { code, items = result.Code, result.Items })
 	l.must(l.until(time.Second, func() bool { return code == kv.OK }), "storing the tombstones ended in %v", code)
+	for _, item := range items[len(ops)-len(names):] {
+		l.must(item.Expires == 1, "the scene is not set: a row that expires at %d is no tombstone", item.Expires)
+	}
 }
 
 // The disks are those of a home that had been restored under folder format 6, and had taken deletes since. No comparison of

@@ -3,6 +3,7 @@ package eval_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,21 @@ import (
 func remove(key string) kv.Op { return kv.Op{Kind: kv.Delete, Key: []byte(key)} }
 
 // tombstone stores the row that a delete could leave in folder format 6.
-func tombstone(key string) kv.Op { return kv.Op{Kind: kv.Put, Key: []byte(key), Until: 1} }
+func tombstone(key string) kv.Op {
+	return kv.Op{Kind: kv.Put, Key: []byte(key), TTL: eval.TombstoneTTL}
+}
+
+func TestOnlyATestCanStoreATombstone(t *testing.T) {
+	r := newHome(t)
+	results := r.batch(command(tombstone("old")), command(kv.Op{Kind: kv.Put, Key: []byte("empty"), Until: 1}))
+	if old, empty := results[0].Items[0].Expires, results[1].Items[0].Expires; old != 1 || empty != 2 {
+		t.Errorf("the tombstone expires at %d, and the empty value at %d", old, empty)
+	}
+	cmd := kv.Command{Table: 4, Ops: []kv.Op{tombstone("old")}}
+	if err := cmd.Validate(); err == nil || !strings.Contains(err.Error(), "a ttl is between") {
+		t.Errorf("a client's tombstone gave %v", err)
+	}
+}
 
 // retireAndSalvage returns every page of a salvage, as each key and whether it was deleted.
 func (r copyRig) retireAndSalvage(s eval.Salvage) (listed []string, uncertain bool) {
