@@ -34,3 +34,6 @@ A full queue no longer ends a tick, and the code for that is gone. The wait in t
 Sockets are held between ticks unless some queue stands. Before, they were read at once whenever the node was merely slower than usual, which gave the busiest nodes the most wake-ups.
 
 None of these was measured alone on real processes. With all of them, and 8201, the second full run on separate machines had no range stall of over 1.9 s, though the hot range was overloaded for a minute.
+
+## Not reached
+Three nodes have not been measured again at 200,000 writes a second with callers' own ids, for want of a quiet machine. [7060](7060-the-figures-of-this-release.md) has the last figures, and `643b86dc` a script that profiles the loop there.

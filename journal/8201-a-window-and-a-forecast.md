@@ -68,6 +68,8 @@ Someone else checked these. **Two are looser than they were,** as the rule impli
 | `…RetriesWait…` | Any later command is a retry | Only one whose id was refused is. |
 
 ## What remains
+- **Bulk calls for a range that stays full fail late.** In a festival of three minutes, 2.2 million calls failed after a median of 9.6 s of their 10. The two busiest leaders' loops were 97 to 100% busy meanwhile, so there was no room for them.
+  But the forecast should have refused them at once. We guess that it is too hopeful for a hot tag: the pace counts the neighbors' answers, and remembers its peaks for 6 s.
 - `drill overload` has no comparison of the old client with the new. Our one attempt allowed it 100 s a run, and got no result.
 - A node that never refuses, and has under 16,384 of a client's calls, is limited only by timeouts.
 - A run queue that stays long still refuses no bulk call.
