@@ -7,7 +7,7 @@ Reading the code gave seven causes.
 | Cause | What changed |
 | --- | --- |
 | A range was sampled by its last 1,024 served commands. An overloaded one refuses its hot tag first, and a standby's samples all came from one segment. | It samples the calls that reach it, over two seconds. |
-| It was split whenever a fifth of the samples lay to one side of the hot tag. | One tag fills a range from two thirds of the samples, until it has under half. Such a range is not split, and its replicas are not moved for balance. |
+| It was split whenever a fifth of the samples lay to one side of the hot tag. | One tag fills a range from four fifths of the samples, until it has under two thirds. Two thirds and a half [cost the festival a minute](8001-where-the-time-goes-now.md). Such a range is not split, and its replicas are not moved for balance. |
 | The sides of a split were guessed by width, so the hot side could look idle. It was then handed over, or its leader was handed more. | Leaders report their top tag and its share (`top_tag`, protocol 15). The split is made beside it, and the estimate puts it on its side. |
 | The busiest range was the first to be handed over. | A hot tag's range, or else a receiver's, *anchors* its leader, and the other ranges leave. A hot tag counts three times when its leader could be handed a range. Sickness still moves everything. |
 | Only a copyset's busiest leader was relieved. If that had the hot tag, the second stayed overloaded beside an idle voter. | Each is tried in turn. |

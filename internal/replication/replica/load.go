@@ -34,9 +34,9 @@ const (
 	// A busy range's samples span two windows. One batch, or one segment of a stream, is no fair picture of it.
 	sampleWindow = time.Second
 
-	// One tag fills a range once it has fillsPercent of the samples, and until it has under half. Chance must not make that
-	// flicker, since a split is never undone.
-	fillsPercent = 67
+	// One tag fills a range once it has fillsPercent of the samples, and until it has under emptiesPercent. Chance must not make
+	// that flicker, since a split is never undone. Below that, the other tags take too much of the hot tag's leader.
+	fillsPercent, emptiesPercent = 80, 67
 
 	// A tag with less than this is not reported. The load of the others follows their width, because tags are hashed.
 	leastTopPercent = 20
@@ -100,7 +100,7 @@ func (d *demand) shape(bounds keyspace.Bounds) (middle keyspace.Position, top ce
 		}
 		runStart = i
 	}
-	if d.filled = top.Percent >= fillsPercent || d.filled && top.Percent >= 50; d.filled {
+	if d.filled = top.Percent >= fillsPercent || d.filled && top.Percent >= emptiesPercent; d.filled {
 		middle = 0
 	}
 	if top.Percent < leastTopPercent {

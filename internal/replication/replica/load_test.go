@@ -18,19 +18,38 @@ func offer(d *demand, second int, position func(i int) keyspace.Position) {
 	}
 }
 
+// withHotTag gives one tag a share of the commands, and spreads the rest evenly.
+func withHotTag(random *rand.Rand, percent int) func(int) keyspace.Position {
+	return func(int) keyspace.Position {
+		if random.IntN(100) < percent {
+			return hotPosition
+		}
+		return keyspace.Position(random.Uint64())
+	}
+}
+
+func TestChanceDoesNotKeepAHotTagWithManyOthers(t *testing.T) {
+	const seconds = 60
+	random, d, splittable := rand.New(rand.NewPCG(1, 2)), new(demand), 0
+	for second := range seconds {
+		offer(d, second, withHotTag(random, 62))
+		if middle, _ := d.shape(keyspace.Whole(1)); middle != 0 {
+			splittable++
+		}
+	}
+	if splittable < seconds*3/4 {
+		t.Errorf("the range could be split in only %d seconds of %d", splittable, seconds)
+	}
+}
+
 func TestARangeThatOneTagFillsHasNoMiddleUntilTheTagCools(t *testing.T) {
 	random, d, second := rand.New(rand.NewPCG(1, 2)), new(demand), 0
 	for _, step := range []struct {
 		percent int
 		filled  bool
-	}{{5, false}, {50, false}, {78, true}, {63, true}, {35, false}} {
+	}{{5, false}, {50, false}, {90, true}, {78, true}, {50, false}, {35, false}} {
 		for settled := second + 3; second < settled+20; second++ {
-			offer(d, second, func(int) keyspace.Position {
-				if random.IntN(100) < step.percent {
-					return hotPosition
-				}
-				return keyspace.Position(random.Uint64())
-			})
+			offer(d, second, withHotTag(random, step.percent))
 			middle, top := d.shape(keyspace.Whole(1))
 			knowsTop := step.percent < leastTopPercent && top.Percent == 0 || top.Position == hotPosition && max(top.Percent-step.percent, step.percent-top.Percent) <= 20
 			if second >= settled && ((middle == 0) != step.filled || !knowsTop) {
