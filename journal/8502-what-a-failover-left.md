@@ -51,3 +51,7 @@ A tester adopted an old copy of the archive, and repeated a cancel that it had l
 
 A review found `TestStoryAColdHomeIsAdoptedWheneverItsStandbyIsFailedOver` looser than before. After a power cut, it again requires the home to serve unasked within 7 s.
 After a restore, it lets an operator adopt the cell's other spans first. The old test was not wrong: that is availability which [holding a restored cell](8503-a-restored-cell-is-closed-as-a-whole.md) has cost.
+
+The same tester interrupted a repair once the items had opened, and added a cell. Its shard had no mark, and sold the doubled units. A span now stays `recounting` until a repair has finished, and no cell's shards begin meanwhile, in any inventory.
+
+A failback also moved serving spans into a cell that was still held, which closed them. No span now moves to such a cell until it has been adopted.

@@ -350,3 +350,24 @@ func TestStoryATrustClosesOnlyTheSpansThatLackWrites(t *testing.T) {
 		l.mustRun(alone, "later", kv.Op{Kind: kv.Put})
 	})
 }
+
+func TestStoryAFailbackMovesNoSpanIntoACellThatIsHeld(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+		alone := l.createIdleTableIn(home, "alone", true)
+		l.victim = home
+		goBack := home.prepareRestore()
+		l.mustRun(alone, "lost", kv.Op{Kind: kv.Put})
+		l.placeAndWait("late")
+		l.wait(markTime)
+		goBack()
+		l.wait(10 * time.Second)
+		l.failOverAndWait(home)
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: home.name})
+		l.wait(time.Minute)
+		l.mustStayClosed(alone)
+		l.mustRun(l.watched().Home, "later", kv.Op{Kind: kv.Put})
+
+		l.adoptHomesThatWentBack()
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Home.Cell == home.name }), "the span never came back")
+	})
+}

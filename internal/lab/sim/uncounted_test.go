@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -136,5 +139,31 @@ func TestStoryAnArchiveThatMayHaveLostACancelFreesNoUnitTwice(t *testing.T) {
 		sh.repair()
 		sh.mustBe(inventory.Placed, id)
 		panic(stopped{}) // The usual end of a run allows no stock to have been raised.
+	})
+}
+
+func TestStoryANewCellSellsNothingUntilAnInterruptedRecountHasFinished(t *testing.T) {
+	tellOfShop(t, plainFleet(), time.Hour, func(sh *shop) {
+		items := sh.spanOfMugs()
+		sh.cell = sh.site(items.Standby.Cell)
+		old := sh.loseWithOldKeeper(items, func() { sh.sell(shopStock, nil, false) })
+		old.each((*machine).start)
+		sh.wait(20 * time.Second)
+		sh.adoptHomesThatWentBack()
+		sh.settle()
+		dies := func(inventory.Table) iter.Seq2[kv.Item, error] {
+			return func(yield func(kv.Item, error) bool) { yield(kv.Item{}, errors.New("interrupted")) }
+		}
+		_, err := sh.inv.Repair(sh.driver(), dies, true)
+		sh.wait(5 * time.Second)
+		sh.must(err != nil && sh.spanOfMugs().Uncounted == 0, "the scene is not set: %v", err)
+		added := sh.addCell()
+		sh.wait(time.Minute)
+		sh.mustSellNoMug()
+
+		sh.repair()
+		hasShard := func(s fleet.PlacedShard) bool { return s.Cell == added.name }
+		sh.must(sh.until(time.Minute, func() bool { return slices.ContainsFunc(sh.chronicle.Map.Shards(), hasShard) }), "the new cell has no shard")
+		sh.mustSellNoMug()
 	})
 }

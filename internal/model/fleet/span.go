@@ -132,6 +132,10 @@ type Span struct {
 	Uncounted   Revision   `json:"uncounted,omitempty"`
 	UncountedBy FailoverID `json:"uncounted_by,omitempty"`
 
+	// Recounting says that the span was opened for a repair, and that no repair is known to have finished since. Only the marks
+	// in its inventory's shards keep its units from being sold twice, so no new shard may begin.
+	Recounting bool `json:"recounting,omitempty"`
+
 	// GivenUp lists the latest incoming copies that were dropped in this epoch. Uncompared lists the latest followers, of any
 	// epoch, that may have writes which their home had lost. A later home's cut-off says nothing about those.
 	GivenUp    []keyspace.TableID `json:"given_up,omitempty"`

@@ -78,7 +78,7 @@ func suitsHome(table fleet.Table, c fleet.Cell) bool {
 // move starts a span on its way, if it can start now.
 func (d *draft) move(s fleet.Span, to string) {
 	backfilled := standingByIn(to)(s)
-	if !d.sound(s) || !backfilled && (!d.room(s, to) || d.broken(s, to)) {
+	if !d.sound(s) || !backfilled && (!d.room(s, to) || d.broken(s, to)) || !s.System() && d.holdsItsHomes(to) {
 		return
 	}
 	// Only the present home can free a standby that an adoption set aside, and only once it has another. So the copy
@@ -105,7 +105,7 @@ func (d *draft) newHome(s fleet.Span) (fleet.Copy, bool) {
 	to := d.Notes[s.ID].To
 	for _, f := range s.Followers() {
 		if f.Cell == to {
-			return f.Copy, d.sound(s) && slices.Contains(d.homes(d.tableOf(s)), to)
+			return f.Copy, d.sound(s) && slices.Contains(d.homes(d.tableOf(s)), to) && (s.System() || !d.holdsItsHomes(to))
 		}
 	}
 	return fleet.Copy{}, false

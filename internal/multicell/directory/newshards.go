@@ -23,7 +23,7 @@ func (d *draft) revisedNewcomer(c fleet.Cell) fleet.Cell {
 			}
 		}
 	}
-	c.Newcomer = c.Joining || !c.Retired && d.newShardsAwait(c) != ""
+	c.Newcomer = c.Joining || !c.Retired && !d.shardsMayBegin(c)
 	return c
 }
 
@@ -59,22 +59,30 @@ func (d *draft) newShardsAwait(c fleet.Cell) string {
 	return ""
 }
 
+func (d *draft) shardsMayBegin(c fleet.Cell) bool {
+	return d.newShardsAwait(c) == "" && d.unfinishedRecount() == ""
+}
+
 // awaitsShards reports whether a cell has been admitted, and its shards have yet to begin.
 func awaitsShards(c fleet.Cell) bool { return c.Newcomer && !c.Joining }
 
 // beginShards is a step of each plan.
 func (d *draft) beginShards() {
 	for _, c := range d.Map.Cells {
-		if awaitsShards(c) && d.warm() && d.newShardsAwait(c) == "" {
+		if awaitsShards(c) && d.warm() && d.shardsMayBegin(c) {
 			d.putCell(c, "has its shards of carts")
 		}
 	}
 }
 
-// newShardsProblem names the silent cell for which a newcomer's shards wait, if they do.
+// newShardsProblem names the repair or the silent cell for which a newcomer's shards wait, if they do.
 func (d *draft) newShardsProblem(c fleet.Cell) (_ adminapi.Problem, waits bool) {
 	if !awaitsShards(c) {
 		return adminapi.Problem{}, false
+	}
+	if name := d.unfinishedRecount(); name != "" {
+		const format = "%s takes no carts until a repair of inventory %s has finished; if none is running, run `cellstone inventory check %[2]s --repair`"
+		return problem(CodeJoining, format, c.Name, name), true
 	}
 	awaited := d.newShardsAwait(c)
 	const format = "%s takes no carts yet, because one of its shards would begin in %s, which does not answer; bring %[2]s back, or fail it over"

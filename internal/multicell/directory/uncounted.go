@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // An item's home that has lost a grant has those units again, and so has their shard. An archive that has lost a cancel lets that
@@ -33,6 +34,16 @@ func (d *draft) withLostCount(s, old fleet.Span) fleet.Span {
 
 func isUncounted(s fleet.Span) bool { return s.Uncounted != 0 }
 
+func awaitsRepair(s fleet.Span) bool { return isUncounted(s) || s.Recounting }
+
+// unfinishedRecount returns an inventory that has a fleet.Span.Recounting span, or "".
+func (d *draft) unfinishedRecount() (name string) {
+	if i := slices.IndexFunc(d.Map.Spans, func(s fleet.Span) bool { return s.Recounting }); i >= 0 {
+		name, _, _ = inventory.SplitTableName(d.Map.Spans[i].Table)
+	}
+	return name
+}
+
 // A lostCount names one finding that a span is uncounted.
 type lostCount struct {
 	span  fleet.SpanID
@@ -44,10 +55,12 @@ type lostCount struct {
 func (d *Directory) keepAwaitingRepairs(t *actor.Task) {
 	tooEarly := map[lostCount]uint64{}
 	for ; ; t.Sleep(askRepairsEvery) {
-		t.Until(actor.Forever, func() bool { return slices.ContainsFunc(d.Map().Spans, isUncounted) })
+		t.Until(actor.Forever, func() bool { return slices.ContainsFunc(d.Map().Spans, awaitsRepair) })
 		uncounted, mayOpen := d.record.Value.spans(isUncounted), map[lostCount]bool{}
-		actor.Each(t, tablesOf(uncounted, isUncounted), func(t *actor.Task, table string) {
-			repair, some, all := askForRepair(t, d.Map(), table)
+		before, proved, recounted := d.Map(), map[lostCount]bool{}, map[string]bool{}
+		actor.Each(t, tablesOf(before.Spans, awaitsRepair), func(t *actor.Task, table string) {
+			repair, some, all, open := askForRepair(t, before, table)
+			recounted[table] = open
 			for _, s := range uncounted {
 				lost := lostCount{s.ID, s.Uncounted}
 				switch early, asked := tooEarly[lost]; {
@@ -60,15 +73,19 @@ func (d *Directory) keepAwaitingRepairs(t *actor.Task) {
 			}
 		})
 		actor.Each(t, uncounted, func(t *actor.Task, s fleet.Span) {
-			if d.provesNoLoss(t, s) {
-				mayOpen[lostCount{s.ID, s.Uncounted}] = true
-			}
+			proved[lostCount{s.ID, s.Uncounted}] = d.provesNoLoss(t, s)
 		})
 		err := d.change(t, func(next *draft) error {
+			askedAll := len(next.Map.Shards()) == len(before.Shards())
 			next.each(func(s fleet.Span) {
-				if mayOpen[lostCount{s.ID, s.Uncounted}] && s.Phase == fleet.Serving {
-					s.Uncounted, s.UncountedBy = 0, 0
+				switch lost := (lostCount{s.ID, s.Uncounted}); {
+				case s.Phase != fleet.Serving:
+				case proved[lost] || mayOpen[lost] && askedAll:
+					s.Uncounted, s.UncountedBy, s.Recounting = 0, 0, s.Recounting || !proved[lost]
 					next.put(s, "is no longer uncounted")
+				case s.Recounting && recounted[s.Table]:
+					s.Recounting = false
+					next.put(s, "has been counted again")
 				}
 			})
 			return nil
@@ -92,18 +109,19 @@ func (d *Directory) provesNoLoss(t *actor.Task, s fleet.Span) bool {
 }
 
 // askForRepair asks the shards of the inventory that has a table, and reports whether some answered, and whether all did. It
-// returns the repair that has closed each of those, or zero if no single one has.
-func askForRepair(t *actor.Task, m *fleet.Map, table string) (repair uint64, some, all bool) {
+// returns the repair that has closed each of those, or zero if no single one has. If one is open, a repair has finished since
+// they were last all closed.
+func askForRepair(t *actor.Task, m *fleet.Map, table string) (repair uint64, some, all, open bool) {
 	name, _, _ := inventory.SplitTableName(table)
 	shards := slices.DeleteFunc(m.Shards(), func(s fleet.PlacedShard) bool { return s.Inventory != name })
 	var answers []uint64
 	actor.Each(t, shards, func(t *actor.Task, s fleet.PlacedShard) {
 		if status, err := askShard(t, s); err == nil {
-			answers = append(answers, status.Repair)
+			answers, open = append(answers, status.Repair), open || status.State == adminapi.ShardOpen
 		}
 	})
 	if len(answers) > 0 && slices.Min(answers) == slices.Max(answers) {
 		repair = answers[0]
 	}
-	return repair, len(answers) > 0, len(answers) == len(shards)
+	return repair, len(answers) > 0, len(answers) == len(shards), open
 }
