@@ -42,3 +42,7 @@ A row counts as kept only if the home still has that very version. A story overw
 We tried no fix. The salvage needs the last version that the promoted copy had from the earlier epoch, and neither the cut-off nor the home's gaps record that. To leave out every key that the home has rewritten would hide dropped writes of busy keys.
 
 The attempt with the exact place is commit `9ebac2aa`, which is in the history but not in the tree.
+
+## A later attempt
+
+Commit `ee37ea92`, on the branch `keep/b1-salvage-7100`, builds the delete log. Both marked stories of `salvage-7100` passed with it, before a last small change. It was not merged, because it changes every backfill and the series of seeds had not run on it.
