@@ -60,7 +60,23 @@ A standby's valve closes only from the second review with refusals, to no less t
 
 ## The result
 
-RESULT
+**A greedy table's neighbors fare worse than before on saturated cores, so review-1893 stays open.** These are `drill overload --cores 2 --capacity 48000`, in turn on a quiet machine. Both builds have the client's new window.
+
+| Figure (target) | Before | After |
+| --- | --- | --- |
+| Five times: % completed (85), nine runs | 83 to 146 | 114 to 143 |
+| A greedy table's neighbors: % kept (95), nine runs | 90 to 99.5, median 99 | **60 to 97, median 81** |
+| A hot item's neighbors: % kept (95), three runs | 99 to 99.8 | **94** to 99.4 |
+| A rude flood: ms of p99, three runs | 221 to 426 | 721 to 1,376 |
+| `blocking-overload`, one client: % completed (85), three runs | **53 to 83** | **66 to 83** |
+
+So the 98% that commit f43c55dd claims, from the six runs above, did not hold. That commit also capped the turn only while the node sheds, which those runs had not tried.
+In 30 more runs of that scene alone, on a slower host, the neighbors' median was 74% as it is, 82% with the cap always on and no patience for a jump, and 75% if steady ranges also kept an open window. Each had a run under 20%. We kept neither; they are commit 14e1622f.
+
+We think that the first second does the harm, but have not traced it. A flood looks like the start of a sale, and so gets an open window, patience and a long queue until a reading shows the machine to be saturated, up to 500 ms later. The neighbors' backlog then drains slowly.
+
+At 1,200,000 writes/s on 90 nodes, two runs of 60 s with no fault had no errors, with this and the other changes to the client, rounds and streams. One on slower machines was not served whole.
+
 In the model, all of 500 new seeds are served whole within 2 s. An earlier build failed one of 600 others, whose rounds vary at random up to 285 ms. With rounds of 60 ms a flooded node completes 90% of its capacity, where it completed 15%.
 
 ## The cost
