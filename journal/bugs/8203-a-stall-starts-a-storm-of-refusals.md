@@ -1,6 +1,6 @@
 # A short stall starts a storm of refusals in the client (surge-4)
 
-- Found by an independent stress test of `a70e083e`. Status: fixed.
+- Found by an independent stress test of `a70e083e`. Status: partly fixed, and marked.
 
 **How it showed.** Blocking callers used about half of their cores, and tried each call up to ten times. After one stall of 250 ms, their client refused 341,000 to 495,000 calls as `client_cpu`, until the run ended. The cell refused none.
 
@@ -11,3 +11,6 @@
 **The test** is `TestALongRunQueueRefusesNoCallThatWillMeetItsDeadline`.
 
 **The cost.** A process that really is short of CPU keeps more calls waiting. It completes twice as many, but took up to 2.3 s to recover, where it had taken 0.7.
+
+**What is left.** The script passed on an earlier design of the window. On the merged code it failed: at 107,000 writes/s the callers used 4.2 of their five cores, and the client refused 290,000 calls, four fifths of them by its forecast for the range.
+Two other scripts ran on other cores meanwhile. The cause has not been traced.
