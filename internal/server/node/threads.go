@@ -25,6 +25,11 @@ func workThreads() int { return runtime.GOMAXPROCS(0) - int(loopThreads.Load()) 
 // while another thread takes over the loop.
 func (l *loop) sleep(until time.Duration) {
 	keepThread := loopThreads.Load() > 0 && l.cpuProbe.busy.Load() && !l.gate.Crowded()
+	if raisesLoop && l.reviewPriority() {
+		l.wokeOthers = false
+		l.poller.Wait(until-l.uptime.read(), true)
+		return
+	}
 	if keepThread && l.wokeOthers {
 		runtime.Gosched()
 	}

@@ -105,7 +105,7 @@ type grant struct {
 	endTurn   func()
 }
 
-func (g *grant) Started()                                          { g.scheduler.starting = g }
+func (g *grant) Started()                                          { g.scheduler.starting = g; lowerPriority() }
 func (g *grant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (g *grant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
 

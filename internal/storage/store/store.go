@@ -149,7 +149,7 @@ func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging"), sleep: o.Sleep}
 	s.options.Experimental.ValueSeparationPolicy = s.garbage.separationPolicy
 	s.options.Experimental.SpanPolicyFunc = s.garbage.cutPolicy
-	s.options.AddEventListener(pebble.EventListener{FlushEnd: s.noteFlush})
+	s.options.AddEventListener(pebble.EventListener{FlushEnd: s.noteFlush, FlushBegin: func(pebble.FlushInfo) { lowerPriority() }})
 	s.scheduler = attachScheduler(s.options)
 	if o.CompactionFloor > 0 {
 		s.guard = &spaceGuard{fs: o.FS, dir: o.Dir, floor: o.CompactionFloor, sleep: o.Sleep}
