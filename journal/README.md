@@ -25,12 +25,15 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [6870](6870-rows-in-a-flat-table.md) Rows stay in Pebble, because a flat table saved too little.
 - [610](610-a-client-for-blocking-callers.md) The Go client has a queue for each range.
 - [270](270-admission.md), [271](271-keeping-the-neighbors.md), [6871](6871-the-stall-at-200000-writes.md) Load is refused by delay, a cell's own traffic comes first, and spare cores go on reading ahead.
+- [8100](8100-a-window-of-rate-times-horizon.md), [8201](8201-a-window-and-a-forecast.md) A node refuses only when doing less would help, and the client only what would be too late. These replace parts of 270 and 610.
+- [8200](8200-repeats-and-hand-offs.md), [8202](8202-frames-for-many-leaders.md), [8300](8300-ticks-that-follow-the-usual-round.md) A repeat costs the loop little, and frames and ticks grow with the delay that is there anyway.
 - [420](420-the-order-of-a-redis-pipeline.md) A Redis pipeline keeps its order.
 
 ## Failures in one cell
 
 - [007](007-beats-and-elections.md)†, [630](630-one-election-and-named-successors.md), [631](631-a-timeout-that-adapts.md) Nodes exchange heartbeats, leaders name successors, and the timeout adapts.
 - [040](040-the-steward-and-the-map.md), [042](042-copysets-and-balance.md)†, [6860](6860-leaders-go-by-all-their-work.md) One controller places replicas in copysets, and leaders by all their work.
+- [8301](8301-anchors.md), [8302](8302-leaders-go-by-their-loops-time.md) Hot tags and receivers keep their leaders, and others go by their loops' time.
 - [6862](6862-several-nodes-on-a-machine.md) A large machine runs several nodes, which count as one where they fail together.
 - [041](041-slow-is-not-dead.md), [620](620-sick-nodes.md), [6831](6831-leaders-that-kept-moving.md) Slow is not dead, and a sick node only stops leading, unless machines fall sick by turns.
 - [008](008-a-restart-is-not-trusted.md) A restarted replica does not vote until its disk is shown to be current.
@@ -50,6 +53,8 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [6300](6300-the-keepers-log.md), [6310](6310-keepers-in-the-directory.md), [6720](6720-keepers-by-default.md) A keeper's log lets waiting writes outlast a standby.
 - [7000](7000-a-lost-cell-at-the-peak.md) While the only third cell is lost, that log goes beside the standby.
 - [3450](3450-a-backfill-by-the-standbys-own-leaders.md), [3451](3451-nodes-of-the-home-watch-quiet-ranges.md), [3452](3452-workers-carry-a-large-span.md) Many nodes carry a backfill or a large stream.
+- [8400](8400-streams-with-speed-to-spare.md) A busy stream is divided early, and keeps its workers.
+- [8501](8501-where-a-shard-begins.md), [8502](8502-what-a-failover-left.md) A shard's inherited loss is fixed as it begins, and one function says what a failover left.
 - [3501](3501-the-map-as-changes.md), [3502](3502-tables-that-share-ranges.md) The fleet's map travels as changes, and small tables share ranges.
 - [580](580-one-cut-link.md), [6331](6331-round-a-cut-between-cells.md) Traffic goes round a cut link.
 
@@ -60,6 +65,8 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [5300](5300-a-restored-home-with-no-follower-to-ask.md) The directory keeps marks of each range's last write.
 - [6030](6030-a-standby-that-may-have-gone-back.md) A standby that may have gone back makes the loss unknown.
 - [6031](6031-a-copy-is-freed-only-on-proof.md), [6840](6840-forget-asks-the-home.md) A copy is freed only on proof, which its span's home gives anew.
+- [8503](8503-a-restored-cell-is-closed-as-a-whole.md) A restored cell is closed as a whole.
+- [8600](8600-a-run-of-a-restore-has-a-number.md), [8601](8601-backups-that-overlap-at-one-path.md) Each run of a restore has a number, and backups may overlap.
 - [6010](6010-a-log-of-deletes.md) A log of deletes keeps a salvage complete.
 - [440](440-a-cut-for-backups.md), [4210](4210-backups-to-a-bucket.md) A backup is one cut, which the nodes upload.
 - [6810](6810-back-to-a-moment.md) An increment reads the feeds past such a cut, so a restore can stop at any moment.
@@ -88,6 +95,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 ## Security and upgrades
 
 - [400](400-where-the-key-lives.md)†, [401](401-a-keyring-without-a-quorum.md) Only signers have the authority's key, and tokens need no quorum.
+- [8002](8002-a-new-fleet-starts-at-the-newest-protocol.md) A new fleet starts at the newest protocol.
 - [550](550-what-a-tasks-token-may-do.md) A task's token has no more rights than its submitter.
 - [3040](3040-what-a-release-stored-opens-in-every-later-version.md), [4200](4200-rolling-upgrades.md), [6881](6881-format-numbers-and-the-drill-of-upgrades.md) Stored data always opens, upgrades roll, and one list pins every format's number.
 
@@ -100,6 +108,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [840](840-marking-known-bugs.md) An open bug has a test that is expected to fail.
 - [020](020-an-open-loop-that-checks-itself.md), [022](022-the-peers.md) The benchmark is an open loop that checks its answers, and the peers get their best shot.
 - [6760](6760-the-festival-at-full-rate.md), [7051](7051-the-festival-once-more.md), [7052](7052-the-festival-to-scale-with-1000-tables.md) The festival at full rate and on 1,026 nodes, and what gave way.
+- [8000](8000-where-the-time-went.md), [8001](8001-where-the-time-goes-now.md) Where the festival's time went, and where it goes now.
 - [7060](7060-the-figures-of-this-release.md), [7071](7071-whole-tables-at-two-sizes.md) This release's figures, beside their targets.
 - [6850](6850-a-manual-that-people-finish.md), [6880](6880-a-console-for-the-peak.md) The manual is short, and the console's script is type-checked.
 - [6900](6900-designs-that-lost-and-are-kept-in-the-history.md) Designs that lost are kept in the history.
