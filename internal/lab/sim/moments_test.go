@@ -26,11 +26,15 @@ func TestStoryEveryMomentOfAChainOfBackupsIsWhatTheClientsSaw(t *testing.T) {
 	leaveToFullRun(t)
 	tellSeedsOfFleet(t, *firstSeed, seedsToRun(2), plainFleet(), func(sc *scene) {
 		c := sc.startChain(t)
+		powerCuts, mayBeCold := map[*site]int{}, false
 		events := []func(){
 			func() {},
 			func() { (&fate{globe: sc.globe}).splitRange(pick(sc.dice, sc.cells...)) },
 			func() {
-				victim := pick(sc.dice, pick(sc.dice, sc.survivors()...).machines...)
+				cell := pick(sc.dice, sc.survivors()...)
+				victim := pick(sc.dice, cell.machines...)
+				powerCuts[cell]++
+				mayBeCold = mayBeCold || powerCuts[cell] > 1
 				sc.after(sc.between(0, time.Second), victim.cutPower)
 				sc.after(3*time.Second, victim.start)
 			},
@@ -41,6 +45,10 @@ func TestStoryEveryMomentOfAChainOfBackupsIsWhatTheClientsSaw(t *testing.T) {
 			pick(sc.dice, events...)()
 			sc.wait(sc.between(0, 4*time.Second))
 			if round == failsOverIn {
+				if mayBeCold { // A cold cell that is then cut off from its standbys stays closed, as it must, and no backup could end.
+					sc.wait(3 * time.Second)
+					sc.settle()
+				}
 				c.failOver(sc.chance(0.7))
 			} else if round == 3 && sc.chance(0.5) {
 				sc.failBack(sc.home)
