@@ -78,6 +78,20 @@ A second run with nothing put back was lost, because the disk for the results wa
 [admission](8100-a-window-of-rate-times-horizon.md), [repeats](8200-repeats-and-hand-offs.md), [the client](8201-a-window-and-a-forecast.md), [frames](8202-frames-for-many-leaders.md), [ticks](8300-ticks-that-follow-the-usual-round.md),
 [anchors](8301-anchors.md), [loops' time](8302-leaders-go-by-their-loops-time.md) and [streams](8400-streams-with-speed-to-spare.md).
 
+## Three nodes, beside the last release
+The two took turns on one machine of 32 cores, three times each. Every answer was right. The host withheld up to 8% in the worse runs.
+
+| Load | | p99 (ms) | Errors | Writes per core-second |
+| --- | --- | --- | --- | --- |
+| 200,000 writes/s with own ids, for 60 s | `a70e083e` | 864; 2,441; 975 | 203,791; 5,759,933; 859,046 | 31,703; 30,709; 31,556 |
+| | `3efdccb4` | 46; 124; 61 | None | 29,411; 28,747; 28,268 |
+| 120,000 likewise | `a70e083e` | 28.3; 13.8; 43.3 | None | 27,602; 28,649; 25,072 |
+| | `3efdccb4` | 14.8; 16.5; 23.0 | None | 29,377; 25,910; 24,104 |
+| 60,000 for 30 s | `a70e083e` | 21.2; 9.6; 12.3 | None | 20,725; 29,107; 24,115 |
+| | `3efdccb4` | 9.8; 11.7; 11.1 | None | 28,112; 23,783; 25,683 |
+
+One caller on an idle cell had a median of 0.97; 1.26; 0.96 ms, against 0.89; 1.06; 1.01. So 200,000 is now served whole, but not within 20 ms, and at 9% more CPU for each write. We did not profile that rate.
+
 ## What the runs on the way showed
 | Run | Result | What it led to |
 | --- | --- | --- |

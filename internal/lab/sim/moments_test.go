@@ -26,15 +26,15 @@ func TestStoryEveryMomentOfAChainOfBackupsIsWhatTheClientsSaw(t *testing.T) {
 	leaveToFullRun(t)
 	tellSeedsOfFleet(t, *firstSeed, seedsToRun(2), plainFleet(), func(sc *scene) {
 		c := sc.startChain(t)
-		powerCuts, mayBeCold := map[*site]int{}, false
+		backBy, mayBeCold := map[*machine]time.Duration{}, false
 		events := []func(){
 			func() {},
 			func() { (&fate{globe: sc.globe}).splitRange(pick(sc.dice, sc.cells...)) },
 			func() {
 				cell := pick(sc.dice, sc.survivors()...)
 				victim := pick(sc.dice, cell.machines...)
-				powerCuts[cell]++
-				mayBeCold = mayBeCold || powerCuts[cell] > 1
+				mayBeCold = mayBeCold || slices.ContainsFunc(cell.machines, func(m *machine) bool { return m != victim && sc.now < backBy[m] })
+				backBy[victim] = sc.now + 5*time.Second
 				sc.after(sc.between(0, time.Second), victim.cutPower)
 				sc.after(3*time.Second, victim.start)
 			},
