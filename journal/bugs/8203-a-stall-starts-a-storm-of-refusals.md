@@ -14,3 +14,4 @@
 
 **What is left.** The script passed on an earlier design of the window. On the merged code it failed: at 107,000 writes/s the callers used 4.2 of their five cores, and the client refused 290,000 calls, four fifths of them by its forecast for the range.
 Two other scripts ran on other cores meanwhile. The cause has not been traced.
+Alone on nine cores it then passed, but chose only 36,000 writes/s.
