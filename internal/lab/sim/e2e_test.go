@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/lab/gocmd"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/mutants"
 	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
@@ -27,37 +26,6 @@ func TestHundredsOfSeeds(t *testing.T) {
 
 func TestHundredsOfFleetSeeds(t *testing.T) {
 	output, err := gocmd.Command(t.Context(), "test", "-count=1", "-timeout=50m", "-run=TestFleetSeeds", "-seed=1001", "-seeds=200").CombinedOutput()
-	if err != nil && !showsOnlyKnownBugs(string(output)) {
-		t.Errorf("%v\n%s", err, output)
-	}
-}
-
-// These two of those seeds show open bugs, whose marks follow. Delete each with its fix.
-const (
-	unknownLossSymptom = `seed 1120 failed at \S+ writing off north-1 took more than`
-	remoteReadSymptom  = `seed 1191 failed at \S+ no prefix: a remote read`
-)
-
-func showsOnlyKnownBugs(output string) bool {
-	known := regexp.MustCompile(unknownLossSymptom+"|"+remoteReadSymptom).FindAllString(output, -1)
-	failures := regexp.MustCompile(`seed \d+ failed at|panic:`).FindAllString(output, -1)
-	return len(known) > 0 && len(known) == len(failures)
-}
-
-func TestRemoteReadsShowAPrefixAcrossEpochs(t *testing.T) {
-	if !knownbug.Expect(t, knownbug.Bug{ID: "prefix-1191", Symptom: remoteReadSymptom, ByChance: true, Soak: true}) {
-		playFleetSeed(t, 1191)
-	}
-}
-
-func TestALostCellCanBeWrittenOffWithinItsTrueLoss(t *testing.T) {
-	if !knownbug.Expect(t, knownbug.Bug{ID: "loss-1120", Symptom: unknownLossSymptom, ByChance: true, Soak: true}) {
-		playFleetSeed(t, 1120)
-	}
-}
-
-func playFleetSeed(t *testing.T, seed int) {
-	output, err := gocmd.Command(t.Context(), "test", "-count=1", "-run=TestFleetSeeds$", fmt.Sprint("-seed=", seed)).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
@@ -293,5 +294,28 @@ func TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit(t *testing.T) {
 		sh.network.reconnect(links)
 		leader.resume()
 		sh.must(!writeIsAccepted(), "a write of %v was accepted after its successor had begun", old)
+	})
+}
+
+// Two nodes of the standby start alone, and take the earlier of their clocks. The third then corrects them.
+func TestStoryAWrongClockAtARestartIsNotTakenForAFreeze(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "loss-1120", Symptom: `the stated lag is 1h\d`}) {
+		return
+	}
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.isolate(sc.home)
+		sc.wait(2 * time.Second)
+		nodes := sc.standby.machines
+		sc.standby.each((*machine).kill)
+		nodes[0].stepClock(-time.Hour)
+		nodes[0].start()
+		nodes[1].start()
+		sc.wait(5 * time.Second)
+		sc.standby.each((*machine).start)
+		nodes[0].stepClock(0)
+		sc.wait(10 * time.Second)
+
+		lag := sc.serve(sc.read(true)).Lag
+		sc.must(lag < time.Minute, "the stated lag is %v", lag)
 	})
 }

@@ -100,6 +100,42 @@ func TestStoryANewTableHasNoStandbyUntilItsStreamHasHeardOfIt(t *testing.T) {
 	})
 }
 
+// A backfill copies what a span held when it was first followed. That may be later than its stream has come, and with no
+// write since then, no entry says so.
+func TestStoryABackfillBringsNoWriteThatItsStreamHasYetToReach(t *testing.T) {
+	settings := plainFleet()
+	settings.cells = 2
+	tellOfFleet(t, settings, func(sc *scene) {
+		late := func() (s fleet.Span) {
+			isLate := func(s fleet.Span) bool { return s.Table == "late" && s.Home.Cell == sc.home.name }
+			if i := slices.IndexFunc(sc.chronicle.Map.Spans, isLate); i >= 0 {
+				s = sc.chronicle.Map.Spans[i]
+			}
+			return s
+		}
+		sc.shoppers.running = false
+		cut := sc.isolate(sc.standby)
+		sc.wait(5 * time.Second) // No backfill begins into a silent cell.
+		sc.insist(directory.MethodCreateTable, adminapi.TableSpec{Name: "late", Replicas: 3})
+		sc.expect("the table was laid out", func() bool { return late().ID != 0 })
+		shopper, second := sc.shoppers.newShopper(sc.home), sc.listIn(late())
+		sc.serve(shopper.write(sc.list, false))
+		sc.serve(shopper.write(second, false))
+		sc.must(late().Incoming == nil, "the new table had a follower before its write")
+
+		stalled := sc.span().Home.Table
+		sc.routes.detained = func(p *rangeCall) bool { return p.cmd.Table == stalled && pullIn(&p.cmd) != nil }
+		sc.routes.mend(cut)
+		sc.expect("a backfill began", func() bool { return late().Incoming != nil })
+		sc.until(10*time.Second, func() bool { return late().Standby != nil })
+		sc.isolate(sc.home)
+		sc.wait(time.Second)
+		_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.home))
+		sc.must(err == nil, "the failover ended in %v", err)
+		sc.routes.detained = nil
+	})
+}
+
 func (g *globe) regionsOf(sites ...*site) (regions []string) {
 	for _, s := range sites {
 		c, _ := g.chronicle.Map.Cell(s.name)

@@ -27,10 +27,11 @@ const backfillMemoryDivisor = 2
 // patience is how long a backfill takes to reach its full lead. By then adopted traffic has had its turn.
 const patience = 2 * time.Minute
 
-// runBackfill begins once the member has joined, so that every range of its home has been compared with it.
+// runBackfill begins once the stream has passed the time at which each range of the home began to count the member. Every
+// range has then been compared with it, and no page has a row from before that time that the stream has yet to reach.
 func (r *receiver) runBackfill(t *actor.Task, m *member) {
 	stopped := func() bool { return r.broken || m.Lost }
-	t.Until(actor.Forever, func() bool { return m.applied.joined() })
+	t.Until(actor.Forever, func() bool { return m.applied.Backfilling.Streamed != 0 })
 	began, config := t.Now(), r.receiverSet.config
 	m.backfill = &backfill.Coordinator{
 		Cell:  config.Cell,
