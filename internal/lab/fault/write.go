@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"net"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -35,6 +36,9 @@ func (c *conn) TryWrite(p []byte) int {
 	}
 	return wire.TryWrite(c.Conn, p)
 }
+
+// NetConn is for wire.Control.
+func (c *conn) NetConn() net.Conn { return c.Conn }
 
 // usesLane reports whether writes cannot go straight to the socket. The caller holds mu.
 func (c *conn) usesLane() bool { return c.flushing || c.closed || !c.route.state().out.clear() }

@@ -31,7 +31,8 @@ const (
 	MaxMessageSize = MaxFrameSize - MaxOpenFrameSize - 64 // The rest is for a call's ID.
 )
 
-const headerSize = 4 + 4 + 1
+// HeaderSize is the number of bytes before a frame's body. The last of them is its kind.
+const HeaderSize = 4 + 4 + 1
 
 // ErrMalformed reports a frame that is too long, damaged or out of place.
 var ErrMalformed = errors.New("malformed frame")
@@ -53,6 +54,7 @@ const (
 	KindProcesses                 // The latest process of each node, as JSON. It opens a conversation between peers.
 	KindSkip                      // The number, in its conversation, of the next frame on this connection between peers. It has 8 bytes.
 	KindGoodbye                   // Empty. It ends one connection between peers, and not their conversation.
+	KindPart                      // A piece of a numbered frame between peers. It came with protocol 15.
 )
 
 // StartFrame appends the header of a frame to b. The caller appends the body,
@@ -63,14 +65,14 @@ func StartFrame(b []byte, kind Kind) []byte {
 
 // SealFrame fills in the length and checksum of frame, and returns it.
 func SealFrame(frame []byte) []byte {
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerSize))
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-HeaderSize))
 	binary.BigEndian.PutUint32(frame[4:], codec.Checksum(0, frame[8:]))
 	return frame
 }
 
 // Frame returns a sealed frame with a copy of body.
 func Frame(kind Kind, body []byte) []byte {
-	return SealFrame(append(StartFrame(make([]byte, 0, headerSize+len(body)), kind), body...))
+	return SealFrame(append(StartFrame(make([]byte, 0, HeaderSize+len(body)), kind), body...))
 }
 
 // JSONFrame returns a sealed frame whose body is v, which must be plain data.
@@ -100,19 +102,19 @@ func DecodeStrictJSON(body []byte, v any) error {
 func ReadFrame(r io.Reader) (Kind, []byte, error) { return readFrame(r, MaxFrameSize) }
 
 // SmallFrameBuffer is the size of a buffer that holds any frame for which a FrameMemory reserves nothing.
-const SmallFrameBuffer = headerSize + smallFrame
+const SmallFrameBuffer = HeaderSize + smallFrame
 
 // PeekFrame returns nil once a whole frame is in r's buffer, and bufio.ErrBufferFull if the next cannot fit there.
 func PeekFrame(r *bufio.Reader) error {
-	header, err := r.Peek(headerSize)
+	header, err := r.Peek(HeaderSize)
 	if err != nil {
 		return err
 	}
 	size := binary.BigEndian.Uint32(header)
-	if size > uint32(r.Size()-headerSize) {
+	if size > uint32(r.Size()-HeaderSize) {
 		return bufio.ErrBufferFull
 	}
-	_, err = r.Peek(headerSize + int(size))
+	_, err = r.Peek(HeaderSize + int(size))
 	return err
 }
 
@@ -137,7 +139,7 @@ type frameHeader struct {
 }
 
 func readHeader(r io.Reader, limit uint32) (frameHeader, error) {
-	var raw [headerSize]byte
+	var raw [HeaderSize]byte
 	if _, err := io.ReadFull(r, raw[:]); err != nil {
 		return frameHeader{}, err
 	}

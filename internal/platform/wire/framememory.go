@@ -104,6 +104,14 @@ func (m *FrameMemory) ReadChargedFrame(ctx context.Context, conn net.Conn, r io.
 	return header.kind, body, reservation, nil
 }
 
+// Reserve waits for the memory of a frame that has arrived by other means than ReadFrame.
+func (m *FrameMemory) Reserve(ctx context.Context, size int) (Reservation, error) {
+	if size <= smallFrame {
+		return Reservation{}, nil
+	}
+	return m.reserve(ctx, int64(size))
+}
+
 func (m *FrameMemory) reserve(ctx context.Context, size int64) (Reservation, error) {
 	if !m.free.TryAcquire(size) {
 		m.waiting.Add(1)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // A SecureConn is a TLS connection that makes few system calls.
@@ -26,6 +27,19 @@ func Socket(conn net.Conn) net.Conn {
 		return secure.socket.Conn
 	}
 	return conn
+}
+
+// Control calls f with the descriptor of the socket beneath conn, if there is one. A connection that wraps another
+// takes part by having a NetConn method.
+func Control(conn net.Conn, f func(fd int)) {
+	switch conn := Socket(conn).(type) {
+	case interface{ NetConn() net.Conn }:
+		Control(conn.NetConn(), f)
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { f(int(fd)) })
+		}
+	}
 }
 
 // Close says no farewell, which could wait for a peer that does not read. Frames

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -31,9 +32,10 @@ type inbound struct {
 
 	superseded atomic.Bool // Frames that have arrived already must be dropped too.
 
-	// Turn holds a token while a goroutine delivers a frame, which may take long. It guards the two fields below.
+	// Turn holds a token while a goroutine delivers a frame, which may take long. It guards the three fields below.
 	turn    chan struct{}
 	next    uint64          // The number of the next frame to deliver.
+	ahead   assembly        // Of that frame and later ones.
 	unsaved <-chan struct{} // From Config.Saved. Nil once it has been seen closed.
 
 	mu    sync.Mutex
@@ -43,11 +45,12 @@ type inbound struct {
 
 // An inConn is one connection of an inbound.
 type inConn struct {
-	conn     net.Conn
-	reader   *bufio.Reader
-	arrivals *progressReader
-	next     uint64 // The number of its next frame. It is never above the inbound's.
-	used     bool   // A frame has arrived on it.
+	conn        net.Conn
+	reader      *bufio.Reader
+	arrivals    *progressReader
+	next        uint64 // The number of its next frame. It is never above the inbound's.
+	used        bool   // A frame has arrived on it.
+	isSlowSpare bool   // It is a spare, and its timeouts have not been shortened.
 
 	lend   Lender      // Nil if only its goroutine reads it.
 	onLoop bool        // The event loop is reading it.
@@ -58,7 +61,7 @@ var errGoodbye = errors.New("the sender no longer needs this connection")
 
 // Serve reads a peer's connection, whose hello has been checked, until it ends. Lend may be nil.
 func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello, lend Lender) {
-	c := &inConn{conn: conn, reader: reader, lend: lend}
+	c := &inConn{conn: conn, reader: reader, lend: lend, isSlowSpare: hello.Spare}
 	from := cell.NodeID(hello.From)
 	process := cell.Process{Boot: cell.Boot(hello.Boot), Addr: hello.Addr}
 	if hello.Spare {
@@ -181,7 +184,7 @@ func (m *Mesh) readFrame(in *inbound, c *inConn) error {
 	if err != nil {
 		return err
 	}
-	if isNumbered(kind) {
+	if isNumbered(kind) || kind == wire.KindPart {
 		in.turn <- struct{}{}
 		defer func() { <-in.turn }()
 	}
@@ -205,7 +208,7 @@ func (m *Mesh) handOver(in *inbound, c *inConn, messages []message.Message, rese
 	}
 }
 
-// handleFrame needs the conversation's turn if the frame is numbered.
+// handleFrame needs the conversation's turn if the frame is numbered, or a part.
 func (m *Mesh) handleFrame(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
 	c.used = true
 	if isNumbered(kind) {
@@ -215,6 +218,8 @@ func (m *Mesh) handleFrame(in *inbound, c *inConn, kind wire.Kind, body []byte, 
 	switch {
 	case kind == wire.KindPing:
 		return c.returnPing()
+	case kind == wire.KindPart:
+		return m.takePart(in, c, body)
 	case kind == wire.KindSkip && len(body) == 8:
 		c.next = binary.BigEndian.Uint64(body)
 		return nil
@@ -235,14 +240,72 @@ func (m *Mesh) deliverOnce(in *inbound, c *inConn, kind wire.Kind, body []byte, 
 		}
 		return nil
 	}
-	err := m.deliver(in, c, kind, body, reservation)
+	if err := m.deliver(in, c, kind, body, reservation); err != nil {
+		return err
+	}
+	return m.deliverAssembled(in, c)
+}
+
+// takePart delivers the frames that were waiting for a part.
+func (m *Mesh) takePart(in *inbound, c *inConn, body []byte) error {
+	if c.isSlowSpare {
+		c.isSlowSpare = false
+		shortenTimeouts(c.conn) // For the pings that it returns.
+	}
+	p, ok := parsePart(body)
+	if !ok || p.number >= in.next && !in.ahead.add(p) {
+		return wire.ErrMalformed
+	}
+	first := in.next
+	err := m.deliverAssembled(in, c)
+	if err == nil && in.next == first {
+		m.noteProgress(in, c)
+	}
+	return err
+}
+
+// deliverAssembled delivers the next frames, for as long as all their parts have arrived.
+func (m *Mesh) deliverAssembled(in *inbound, c *inConn) error {
+	for {
+		kind, body, ok := in.ahead.whole(in.next)
+		if !ok {
+			return nil
+		}
+		if !isNumbered(kind) || len(body) > wire.MaxFrameSize {
+			return wire.ErrMalformed
+		}
+		reservation, err := m.reserve(c, len(body))
+		if err == nil {
+			err = m.deliver(in, c, kind, body, reservation)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// reserve gets the memory for an assembled frame. The wait is bounded, because a frame that has memory may be waiting
+// for this conversation's turn. The event loop needs none, since it handles a frame at once.
+func (m *Mesh) reserve(c *inConn, size int) (wire.Reservation, error) {
+	if c.onLoop {
+		return wire.Reservation{}, nil
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, ackTimeout)
+	defer cancel()
+	return m.frames.Reserve(ctx, size)
+}
+
+// deliver delivers the conversation's next frame.
+func (m *Mesh) deliver(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
+	err := m.decode(in, c, kind, body, reservation)
 	if err == nil {
+		in.ahead.drop(in.next)
 		in.next++
 	}
 	return err
 }
 
-func (m *Mesh) deliver(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
+func (m *Mesh) decode(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
 	if in.superseded.Load() {
 		reservation.Release()
 		return errSuperseded

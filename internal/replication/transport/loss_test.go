@@ -54,7 +54,13 @@ func (c *resettable) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// onNetwork runs a test as in a fleet whose protocol has no parts, and as in one whose protocol has.
 func onNetwork(t *testing.T, test func(*testing.T, *network)) {
+	onNetworkOf(t, false, test)
+	onNetworkOf(t, true, test)
+}
+
+func onNetworkOf(t *testing.T, hasParts bool, test func(*testing.T, *network)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(context.Background())
 		n := &network{t: t, ctx: ctx, sentAt: map[uint64]time.Time{}, delay: func(int, int) time.Duration { return 0 }}
@@ -63,6 +69,7 @@ func onNetwork(t *testing.T, test func(*testing.T, *network)) {
 			Hello: wire.Hello{From: 1}, Dial: n.dial, Logger: logger,
 			Stalled: func(cell.NodeID, time.Duration) { n.locked(func() { n.stalls++ }) },
 		})
+		n.from.maySendParts = func() bool { return hasParts }
 		n.to = New(ctx, Config{
 			Logger: logger, Lost: func(cell.NodeID) { n.hear(lost) },
 			Deliver: func(_ cell.NodeID, messages []message.Message, reservation wire.Reservation) {
@@ -238,7 +245,7 @@ func TestALossyLinkHoldsUpNoFrameForLong(t *testing.T) {
 }
 
 func TestAConversationOutlivesAConnectionThatIsReset(t *testing.T) {
-	for survivor := range 1 + dialsAtOnce { // In one of these rounds it is the active connection.
+	for survivor := range 1 + usualPolicy.dialsAtOnce { // In one of these rounds it is the active connection.
 		onNetwork(t, func(t *testing.T, n *network) {
 			const interval = 5 * time.Millisecond
 			n.send(100, interval, time.Second)
@@ -357,18 +364,14 @@ func TestSpareConnectionsToAllPeersTogetherAreBounded(t *testing.T) {
 		ctx, stop := context.WithCancel(n.ctx)
 		var open, most int
 		dial := func(ctx context.Context, _ string) (net.Conn, error) {
-			dialer, nearEnd := net.Pipe()
-			farEnd, listener := net.Pipe()
-			go n.carry(0, nearEnd, farEnd)
-			go n.carry(1, farEnd, nearEnd)
-			go echoPings(listener)
 			n.locked(func() {
 				open++
 				most = max(most, open)
 			})
-			return &watchedConn{dialer, sync.OnceFunc(func() { n.locked(func() { open-- }) })}, nil
+			return &watchedConn{n.echoingPeer(), sync.OnceFunc(func() { n.locked(func() { open-- }) })}, nil
 		}
 		m := New(ctx, Config{Hello: wire.Hello{From: 1}, Dial: dial, Logger: slog.New(slog.DiscardHandler), MaxSpares: maxSpares})
+		m.maySendParts = n.from.maySendParts
 		n.setDelay(losing(0.2, 0))
 		for range 300 {
 			for peer := range cell.NodeID(peers) {
@@ -397,6 +400,16 @@ type watchedConn struct {
 func (c *watchedConn) Close() error {
 	c.onClose()
 	return c.Conn.Close()
+}
+
+// echoingPeer returns a connection to echoPings.
+func (n *network) echoingPeer() net.Conn {
+	dialer, nearEnd := net.Pipe()
+	farEnd, listener := net.Pipe()
+	go n.carry(0, nearEnd, farEnd)
+	go n.carry(1, farEnd, nearEnd)
+	go echoPings(listener)
+	return dialer
 }
 
 // echoPings is a peer that accepts any connection, and drops its frames.

@@ -79,8 +79,12 @@ func (c *inConn) returnPing() error {
 func (o *outbound) tryWrite() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.parts != nil {
+		o.sendParts(time.Now())
+		return true
+	}
 	c := o.active
-	if c == nil || o.ctx.Err() != nil || c.writing || c.unsent != nil || c.next != o.first+uint64(len(o.kept)) || o.link.size() > wire.MaxTryWrite {
+	if c == nil || o.ctx.Err() != nil || c.writing || c.unsent != nil || c.next != o.acked+uint64(len(o.kept)) || o.link.size() > wire.MaxTryWrite {
 		return false
 	}
 	frames, taken := o.nextWrite(c, time.Now())

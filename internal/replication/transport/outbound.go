@@ -29,25 +29,27 @@ import (
 //
 // A peer that is paused or overloaded stops progress too, and so does a narrow link. Copies would only add to their load,
 // so a conversation is slow to hedge until it has evidence of loss: one connection is still stalled well after another has
-// returned a later ping. See journal/bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md.
+// returned a later ping, or the kernel says that it is waiting to resend. From then on it sends parts; see parts.go.
+// See journal/bugs/1860-a-lossy-link-stalls-the-majority-that-is-left.md.
 
 // A hedgePolicy says how readily a conversation changes its connection.
 type hedgePolicy struct {
-	delay    time.Duration // The least time without progress before a change.
-	maxConns int           // No spare is dialed once this many are open, or used once this many are stalled.
-	maxDials int           // That may be under way. A dial that loses a packet can take a second.
-	reserve  int           // How many free connections the conversation tries to have left after a change.
+	delay       time.Duration // The least time without progress before a change.
+	maxConns    int           // No spare is dialed once this many are open, or used once this many are stalled.
+	maxDials    int           // That may be under way. A dial that loses a packet can take a second.
+	dialsAtOnce int           // At a loss of 10%, about every second dial has to wait for TCP's timer.
+	reserve     int           // How many free connections the conversation tries to have left after a change.
 
 	// Frames get more time for their size: at half the measured rate, or at maxRate bytes a second if that is less.
 	maxRate float64
 }
 
 var (
-	usualPolicy = hedgePolicy{delay: 80 * time.Millisecond, maxRate: 512 << 10, maxConns: 3, maxDials: 4}
+	usualPolicy = hedgePolicy{delay: 80 * time.Millisecond, maxRate: 512 << 10, maxConns: 3, maxDials: 4, dialsAtOnce: 3}
 
 	// The delay allows for the losses that TCP repairs without its timer. A stalled connection is of no use for 20 or
 	// more such delays, which is why so many may be needed.
-	lossyPolicy = hedgePolicy{delay: 10 * time.Millisecond, maxRate: 64 << 20, maxConns: 32, maxDials: 12, reserve: 3}
+	lossyPolicy = hedgePolicy{delay: 10 * time.Millisecond, maxRate: 64 << 20, maxConns: 32, maxDials: 24, dialsAtOnce: 8, reserve: 3}
 )
 
 const (
@@ -57,7 +59,8 @@ const (
 	// lossMemory is how long such evidence counts, and how long a free connection is kept.
 	lossMemory = 10 * time.Second
 
-	// Without loss, a write has a ping only if this much time and this many frames have gone by since the last ping.
+	// Without loss, a write has a ping only if this much time and this many frames have gone by since the last ping, or
+	// an eighth of maxKept.
 	pingEvery  = 25 * time.Millisecond
 	pingFrames = 4
 
@@ -67,11 +70,8 @@ const (
 	pingBytes   = 8 << 10
 	lossyWindow = 128 << 10
 
-	// dialsAtOnce spares are dialed together. At a loss of 10%, about every second dial has to wait for TCP's timer.
-	dialsAtOnce = 3
-
-	// maxKept bounds the frames that are kept to be sent again. While more is unacknowledged, the conversation cannot hedge.
-	maxKept = 1 << 20
+	// maxKept bounds the frames that are kept to be sent again. While that much is unacknowledged, no more is sent.
+	maxKept = 4 << 20
 
 	// rateMemory is the number of bytes over which the estimate of a link's rate falls to about a third, if none of them
 	// confirms it.
@@ -97,17 +97,18 @@ type outbound struct {
 
 	mu      sync.Mutex
 	conns   []*outConn
-	active  *outConn // Nil if it has failed, and none has taken over yet.
+	active  *outConn // Nil while parts are sent, or if it has failed and none has taken over yet.
 	dialing int
 	dialAt  time.Time // No spare is dialed before then.
 	places  int       // That it has taken from the Mesh's outboundSpares.
 
-	// Kept are the latest frames that were taken from the link's queue, and first is the number of the oldest. The frames
-	// before acked have been delivered. Always acked <= first, and they differ only if maxKept was passed.
+	// Kept are the latest frames that were taken from the link's queue, and acked is the number of the oldest. The frames
+	// before it have been delivered.
 	kept      [][]byte
 	keptBytes int
-	first     uint64
 	acked     uint64
+
+	parts *partSender // Nil while frames are sent whole.
 
 	progressAt     time.Time // See noteProgress.
 	latestReturned time.Time // When the latest ping that has come back was sent.
@@ -124,7 +125,7 @@ type outConn struct {
 	wake chan struct{}
 
 	writing     bool        // Its goroutine is.
-	unsent      net.Buffers // What tryWrite has left for that goroutine.
+	unsent      net.Buffers // What tryWrite or sendParts has left for that goroutine.
 	unsentTaken int64       // The bytes that it took from the link's queue for them.
 
 	next     uint64 // The number that the receiver will give to its next frame.
@@ -133,6 +134,11 @@ type outConn struct {
 	pingedAt time.Time
 
 	unpingedFrames, unpingedBytes int
+	unpingedParts                 []*sentPart
+
+	hurried    bool // Its timeouts have been shortened.
+	repaired   int  // The kernel's count, as of repairedAt; see tcpState.
+	repairedAt time.Time
 
 	overtakenAt    time.Time // When a later ping than its oldest came back on another connection. Zero if none has.
 	overtakenBytes int       // What such pings have acknowledged.
@@ -140,8 +146,9 @@ type outConn struct {
 }
 
 type ping struct {
-	next  uint64 // The number of the frame after it.
-	bytes int    // Of the frames between it and the ping before.
+	next  uint64      // The number of the frame after it.
+	bytes int         // Of the frames between it and the ping before.
+	parts []*sentPart // That are between them.
 	sent  time.Time
 }
 
@@ -201,7 +208,7 @@ func (o *outbound) remove(c *outConn, cause error) {
 	if o.active == c {
 		o.active = nil
 	}
-	if o.active == nil && (len(o.conns) == 0 || o.acked < o.first) {
+	if len(o.conns) == 0 {
 		o.end(cause)
 	}
 	signal(o.changed)
@@ -253,7 +260,9 @@ func (o *outbound) write(ctx context.Context, c *outConn) error {
 func (o *outbound) passOnWakeUp(c *outConn) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.active != c && o.active != nil {
+	if o.parts != nil {
+		signal(o.changed)
+	} else if o.active != c && o.active != nil {
 		signal(o.active.wake)
 	}
 }
@@ -273,8 +282,8 @@ func (o *outbound) nextWrite(c *outConn, now time.Time) (frames net.Buffers, tak
 		frames = append(frames, wire.Frame(wire.KindSkip, binary.BigEndian.AppendUint64(nil, o.acked)))
 		c.next = o.acked
 	}
-	again, size := prefix(o.kept[c.next-o.first:], room)
-	fresh, taken := o.link.takeUpTo(room - size) // If again is not all that is kept, no room is left.
+	again, size := prefix(o.kept[c.next-o.acked:], room)
+	fresh, taken := o.link.takeUpTo(min(room-size, maxKept-o.keptBytes)) // If again is not all that is kept, no room is left.
 	if o.ctx.Err() != nil {
 		return nil, taken // The link may have dropped frames, and none may follow the gap.
 	}
@@ -289,7 +298,7 @@ func (o *outbound) nextWrite(c *outConn, now time.Time) (frames net.Buffers, tak
 			frames = append(frames, o.ping(c, now))
 		}
 	}
-	due := c.unpingedFrames >= pingFrames && now.Sub(c.pingedAt) >= pingEvery
+	due := c.unpingedFrames >= pingFrames && now.Sub(c.pingedAt) >= pingEvery || c.unpingedBytes >= maxKept/8
 	if c.unpingedFrames > 0 && (due || lossy) {
 		frames = append(frames, o.ping(c, now))
 	}
@@ -313,10 +322,11 @@ func (o *outbound) ping(c *outConn, now time.Time) []byte {
 	} else if len(c.pings) == 0 {
 		signal(o.changed)
 	}
-	c.pings = append(c.pings, ping{next: c.next, bytes: c.unpingedBytes, sent: now})
+	c.pings = append(c.pings, ping{next: c.next, bytes: c.unpingedBytes, parts: c.unpingedParts, sent: now})
 	c.pingedAt = now
 	c.unpingedFrames = 0
 	c.unpingedBytes = 0
+	c.unpingedParts = nil
 	return pingFrame
 }
 
@@ -328,16 +338,21 @@ func (o *outbound) keep(frames [][]byte) {
 		o.kept = append(o.kept, frame)
 		o.keptBytes += len(frame)
 	}
-	for o.keptBytes > maxKept {
-		o.forgetOldest()
-	}
 }
 
-func (o *outbound) forgetOldest() {
-	o.keptBytes -= len(o.kept[0])
-	o.kept[0] = nil
-	o.kept = o.kept[1:]
-	o.first++
+// forget drops the frames that the receiver has, which are at least those before next.
+func (o *outbound) forget(next uint64) {
+	if o.parts != nil {
+		next = o.parts.trim(max(o.acked, next))
+	}
+	if o.keptBytes >= maxKept && o.active != nil {
+		signal(o.active.wake)
+	}
+	for ; o.acked < next; o.acked++ {
+		o.keptBytes -= len(o.kept[0])
+		o.kept[0] = nil
+		o.kept = o.kept[1:]
+	}
 }
 
 // read takes the pings that come back on c.
@@ -382,14 +397,17 @@ func (o *outbound) acknowledge(c *outConn, now time.Time) (hidden time.Duration,
 		c.overtakenAt = time.Time{}
 		c.overtakenBytes = 0
 	}
-	o.acked = max(o.acked, p.next)
-	for o.first < o.acked {
-		o.forgetOldest()
+	for _, part := range p.parts {
+		part.acked = true
+	}
+	o.forget(p.next)
+	if now.Sub(c.repairedAt) >= time.Second {
+		c.repaired, c.repairedAt = tcpStateOf(c.conn).repaired, now
 	}
 	if !p.sent.Before(o.latestReturned) {
 		o.noteProgress(p, now)
 	}
-	if len(o.conns) > 1 {
+	if !o.isCalm(now) {
 		signal(o.changed) // This connection may be free now, or the next ping may be due sooner than the last was.
 	}
 	return hidden, true
@@ -425,16 +443,50 @@ func (c *outConn) showsLoss(now time.Time) bool {
 	return !c.overtakenAt.IsZero() && now.Sub(c.overtakenAt) >= lossEvidence && c.overtakenBytes >= 4*c.pings[0].bytes
 }
 
+// awaitsTimeout reports whether the kernel has lately lost some of c's packets among others that arrived, and now hears nothing.
+// A peer that is slow loses nothing, one that is cut off has nothing repaired, and a narrow link is not silent.
+func (c *outConn) awaitsTimeout() bool {
+	state := tcpStateOf(c.conn)
+	return (state.hasGap || state.repaired >= c.repaired+2) && state.silence >= lossEvidence
+}
+
 // supervise changes the connection if it has stalled, and opens and closes spare ones. It returns when to look again.
 // The caller holds mu.
 func (o *outbound) supervise(now time.Time) time.Duration {
-	policy := usualPolicy
-	if now.Before(o.lossyUntil) {
-		policy = lossyPolicy
+	if o.parts == nil && o.active != nil && len(o.active.pings) > 0 && o.active.awaitsTimeout() {
+		o.lossyUntil = now.Add(lossMemory)
 	}
-	delay := policy.delay + 2*o.roundTrip
 	o.retireUnused(now)
+	switch lossy := now.Before(o.lossyUntil); {
+	case lossy && o.link.mesh.maySendParts():
+		return o.superviseParts(now)
+	case lossy:
+		return o.superviseActive(now, lossyPolicy)
+	case o.parts != nil:
+		o.parts = nil
+		o.active = nil // The oldest connection that is free takes over.
+	}
+	return o.superviseActive(now, usualPolicy)
+}
 
+func (o *outbound) superviseParts(now time.Time) time.Duration {
+	if o.parts == nil {
+		o.parts = &partSender{next: o.acked}
+		o.active = nil
+	}
+	o.nudge(now)
+	free := o.sendParts(now)
+	if len(o.parts.parts) == 0 {
+		return o.lossyUntil.Sub(now)
+	}
+	if free <= lossyPolicy.reserve && now.Sub(o.progressAt) < ackTimeout {
+		o.dialSpares(now, lossyPolicy)
+	}
+	return lossyPolicy.delay / 4
+}
+
+func (o *outbound) superviseActive(now time.Time, policy hedgePolicy) time.Duration {
+	delay := policy.delay + 2*o.roundTrip
 	waitingSince := o.progressAt
 	if o.active != nil {
 		if len(o.active.pings) == 0 {
@@ -453,9 +505,7 @@ func (o *outbound) supervise(now time.Time) time.Duration {
 
 	free := o.freeConns()
 	switch {
-	case o.acked < o.first:
-		return usualPolicy.delay // Only the active connection has the frames that come next.
-	case len(free) > 0 && len(o.conns)-len(free) < policy.maxConns:
+	case len(free) > 0 && (o.active == nil || len(o.conns)-len(free) < policy.maxConns):
 		o.active = free[0]
 		signal(o.active.wake)
 	case now.Sub(waitingSince) >= ackTimeout && o.active == nil:
@@ -464,18 +514,26 @@ func (o *outbound) supervise(now time.Time) time.Duration {
 	case now.Sub(waitingSince) >= ackTimeout:
 		return usualPolicy.delay // The peer is paused or cut off, and more connections would not help.
 	}
-	if len(free) <= policy.reserve && len(o.conns) < policy.maxConns && !now.Before(o.dialAt) {
-		o.dialAt = now.Add(delay)
-		for range min(dialsAtOnce, policy.maxDials-o.dialing) {
-			if !o.link.mesh.outboundSpares.TryAcquire(1) {
-				break
-			}
-			o.places++
-			o.dialing++
-			o.running.Go(o.dialSpare)
-		}
+	if len(free) <= policy.reserve {
+		o.dialSpares(now, policy)
 	}
 	return delay
+}
+
+func (o *outbound) dialSpares(now time.Time, policy hedgePolicy) {
+	if len(o.conns) >= policy.maxConns || now.Before(o.dialAt) {
+		return
+	}
+	o.dialAt = now.Add(policy.delay + 2*o.roundTrip)
+	mesh := o.link.mesh
+	for range min(policy.dialsAtOnce, policy.maxDials-o.dialing) {
+		if !now.Before(o.lossyUntil) && !mesh.doubtfulDials.AllowN(now, 1) || !mesh.outboundSpares.TryAcquire(1) {
+			return
+		}
+		o.places++
+		o.dialing++
+		o.running.Go(o.dialSpare)
+	}
 }
 
 // freeConns returns the connections that could take over, the oldest first.

@@ -19,8 +19,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/message"
 )
@@ -84,6 +86,12 @@ type Mesh struct {
 	// The places for spare connections; see Config.MaxSpares. A dial that is under way takes one too.
 	inboundSpares, outboundSpares *semaphore.Weighted
 
+	// doubtfulDials paces the spares that are dialed with no evidence of loss. On a busy host every peer is late at once, and
+	// the handshakes would make them later.
+	doubtfulDials *rate.Limiter
+
+	maySendParts func() bool
+
 	mu       sync.Mutex
 	latest   cell.Processes
 	outbound map[cell.NodeID]*link
@@ -102,6 +110,8 @@ func New(ctx context.Context, config Config) *Mesh {
 		boots: map[cell.NodeID]cell.Boot{},
 
 		inboundSpares: semaphore.NewWeighted(min(spares, maxInboundSpares)), outboundSpares: semaphore.NewWeighted(spares),
+		doubtfulDials: rate.NewLimiter(1, 2*usualPolicy.dialsAtOnce),
+		maySendParts:  func() bool { return release.IsActive(release.Protocol15) },
 	}
 	maps.Copy(m.latest, config.Processes)
 	return m

@@ -72,6 +72,9 @@ func (c peekedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 // TryWrite is for wire.TryWrite.
 func (c peekedConn) TryWrite(b []byte) int { return wire.TryWrite(c.Conn, b) }
 
+// NetConn is for wire.Control.
+func (c peekedConn) NetConn() net.Conn { return c.Conn }
+
 func (c peekedConn) Close() error {
 	defer c.closed()
 	return c.Conn.Close()

@@ -16,3 +16,16 @@ func TestAMajorityWithALossyLinkTakesWrites(t *testing.T) {
 	buildProgram(t)
 	script{command: "majority-with-a-lossy-link.sh", needs: "nft ss setpriv", fixed: true}.run(t)
 }
+
+// P17, at half of the top rate. It asserts speed too.
+func TestAFailureUnderLoadStallsNoLongerThanPromised(t *testing.T) {
+	if os.Getenv("CELLSTONE_SOAK") == "" {
+		t.Skip("it needs a quiet machine: set CELLSTONE_SOAK=1")
+	}
+	buildProgram(t)
+	for _, fault := range []string{"kill", "stop", "pause", "cut", "hung-disk"} {
+		for _, arguments := range []string{fault, fault + " --lossy"} {
+			t.Run(arguments, script{command: "a-failure-under-load.py " + arguments, needs: "nft setpriv", load: "shoppers", fixed: true}.run)
+		}
+	}
+}

@@ -31,7 +31,6 @@ var scripts = []script{
 	{command: "known-50-revoked-admin-token-revives.py", bug: knownbug.Bug{ID: "known-50", Symptom: verdict, Soak: true}},
 
 	// Crashes, hangs and outages.
-	{command: "surge-2-a-kill-beside-a-lossy-link-stalls-for-seconds.py", needs: "nft setpriv", load: "shoppers", bug: knownbug.Bug{ID: "surge-2", Symptom: verdict, Soak: true}},
 	{command: "surge-3-a-change-of-leader-fails-a-crowd-for-seconds.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-3", Symptom: verdict, Soak: true}},
 	{command: "surge-4-short-stalls-start-a-storm-of-refusals-in-the-client.py", bug: knownbug.Bug{ID: "surge-4", Symptom: verdict, Soak: true, ByChance: true}},
 	{command: "surge-5-one-scrape-of-every-node-starts-a-storm-of-handshakes.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-5", Symptom: verdict, Soak: true}},

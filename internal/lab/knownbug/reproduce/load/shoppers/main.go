@@ -41,6 +41,12 @@ type tick struct {
 	LateMs  int64          `json:"late_ms"`  // How far this program fell behind its schedule.
 }
 
+func (t *tick) noteStall(lastOrder time.Time) {
+	if !lastOrder.IsZero() {
+		t.StallMs = max(t.StallMs, time.Since(lastOrder).Milliseconds())
+	}
+}
+
 type load struct {
 	config   client.Config
 	deadline time.Duration
@@ -144,7 +150,9 @@ func (l *load) call(ctx context.Context, serial int) {
 		} else if err != nil {
 			log.Fatal(err)
 		} else if l.tick.OK++; newOrder != "" {
-			l.lastOrder[client.Position(newOrder)>>60] = time.Now()
+			last := &l.lastOrder[client.Position(newOrder)>>60]
+			l.tick.noteStall(*last)
+			*last = time.Now()
 		}
 	})
 }
@@ -156,9 +164,7 @@ func (l *load) report() {
 		ended := l.tick
 		l.tick = tick{Errors: map[string]int{}}
 		for _, at := range l.lastOrder {
-			if !at.IsZero() {
-				ended.StallMs = max(ended.StallMs, time.Since(at).Milliseconds())
-			}
+			ended.noteStall(at)
 		}
 		l.mu.Unlock()
 		ended.End = float64(time.Now().UnixMilli()) / 1000
