@@ -178,6 +178,9 @@ func (r *run) start(command job.Command) {
 	switch m.hurry(); {
 	case command[0] == "work":
 		m.after(duration(command[1]), func() { r.end(job.Succeeded, 0, "") })
+	case command[0] == "warm":
+		r.Healthy = false
+		m.after(3*time.Second, func() { r.Healthy = r.State == job.Running && !r.noticed; m.hurry() })
 	case command[0] == "linger":
 		r.needs = duration(command[1])
 	case command[0] == "fail", command[0] == "break" && command[1] == fmt.Sprint("t", r.Task.Index):

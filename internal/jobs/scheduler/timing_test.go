@@ -1,10 +1,6 @@
 package scheduler
 
-import (
-	"testing"
-
-	"github.com/cellstone/cellstone/internal/model/release"
-)
+import "testing"
 
 const everyMinute = `schedule: {cron: "* * * * *"`
 
@@ -17,7 +13,6 @@ func TestAJobFailsIfTheScheduleThatItWaitsForIsStoppedBetweenRuns(t *testing.T) 
 }
 
 func TestAJobFailsWithTheRunOfItsTimeThoughTheNextHasBegun(t *testing.T) {
-	release.Advance(release.Stage{Active: release.Protocol15})
 	for _, load := range []string{"run name: load, " + everyMinute + "},", "run name: load,"} {
 		s := newStory(t, "found 1 east west", "run name: extract, "+everyMinute+", overlap: wait}, time_limit: 70s, command: [work, 1h]", "pass 10s",
 			load+" after: extract, command: [work, 1s]")

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -108,6 +109,115 @@ func TestABadUpdateGoesNoFurtherBesideALostTask(t *testing.T) {
 			if least := s.leastHealthy(30 * time.Second); least != want {
 				t.Errorf("with task %d lost, an update to %q left %d healthy, and not %d", lost, change, least, want)
 			}
+		}
+	}
+}
+
+// web returns the step that runs a service.
+func web(fields string) string { return "run name: web, kind: service, " + fields }
+
+func (s *story) expectSpec(t *testing.T, fields string) {
+	t.Helper()
+	want, _ := job.Parse([]byte("{name: web, kind: service, " + fields + "}"))
+	if status, err := s.status("web"); err != nil || !reflect.DeepEqual(status.Spec, want) {
+		t.Errorf("the spec is %+v (%v), and not %+v", status.Spec, err, want)
+	}
+}
+
+func TestARollbackRestoresTheWholeReleaseBefore(t *testing.T) {
+	const before = "count: 3, priority: 60, grace: 3s, update: {parallel: 2}, cpu: 0.1, command: [serve, v2]"
+	for _, last := range []string{
+		"count: 4, priority: 20, cpu: 0.1, command: [serve, v2]",
+		"count: 1, spread: domains, update: {surge: 1}, cpu: 0.2, command: [serve, v3]",
+		"scale: {min: 1, max: 2, cpu: 50}, cpu: 0.1, command: [serve, v2]",
+		"count: 2, command: [fail]",
+	} {
+		s := newStory(t, "found 2 east", web("command: [serve, v1]"), "pass 5s", web(before), "pass 20s", web(last), "pass 20s", "kill-leader east", "pass 3s")
+		s.play("rollback web", "pass 20s")
+		s.expectSpec(t, before)
+		s.expectUpdated(t)
+	}
+}
+
+func TestARollbackKeepsACountThatNoFileHasChanged(t *testing.T) {
+	s := newStory(t, "found 2 east", web("command: [serve, v1]"), web("command: [serve, v2]"), "pass 9s", "scale web 4", "rollback web", "pass 20s")
+	s.expectSpec(t, "count: 4, command: [serve, v1]")
+	s.expect(t, "web: updated", web("count: 2, command: [serve, v3]"), "pass 20s", "rollback web", "pass 20s")
+	s.expectSpec(t, "count: 4, command: [serve, v1]")
+}
+
+func TestARollbackPassesOverOnlyAReleaseThatWasNeverProven(t *testing.T) {
+	const first = "count: 4, command: [serve, v1]"
+	for second, proven := range map[string]bool{
+		"count: 4, command: [serve, v2]":                      true, // It has replaced only some of the tasks.
+		"count: 4, update: {canary: 1}, command: [serve, v2]": false,
+		"count: 4, command: [ail]":                            false,
+	} {
+		s := newStory(t, "found 2 east", web(first), "pass 5s", web(second), "pass 4s", web("count: 4, command: [fail]"), "pass 40s")
+		s.expectSpec(t, map[bool]string{true: second, false: first}[proven])
+		s.expectUpdated(t)
+	}
+}
+
+func TestATaskThatNeverHadRoomDoesNotKeepAnUpdateFromEnding(t *testing.T) {
+	const shape = "count: 3, cpu: 0.5, command: "
+	s := newStory(t, "found 1 east", web(shape+"[serve, v1]"), "pass 5s", web(shape+"[serve, v2]"), "pass 20s")
+	if status, _ := s.status("web"); status.Updating {
+		t.Errorf("the update has not ended: %s", status.Reason)
+	}
+	s.play(web(shape+"[fail]"), "pass 30s")
+	s.expectSpec(t, shape+"[serve, v2]")
+}
+
+func TestALowerCountWaitsForTheEndOfItsUpdate(t *testing.T) {
+	for update, want := range map[string]int{"{canary: 1, surge: 1}": 6, "{surge: 1}": 6, "{parallel: 1}": 5} {
+		s := newStory(t, "found 3 east", web("count: 6, cpu: 0.1, command: [serve]"), "pass 5s", web("count: 2, cpu: 0.3, command: [fail], update: "+update))
+		if least := s.leastHealthy(30 * time.Second); least != want {
+			t.Errorf("with %s, a bad update left %d tasks healthy, and not %d", update, least, want)
+		}
+		s.expect(t, "6 of 6 healthy", "count web")
+	}
+}
+
+func TestALowerCountMakesRoomForLargerTasks(t *testing.T) {
+	s := newStory(t, "found 1 east", web("count: 8, cpu: 0.125, command: [serve]"), "pass 5s", web("count: 2, cpu: 0.5, command: [serve]"))
+	if least := s.leastHealthy(8 * time.Second); least != 7 {
+		t.Errorf("at first, %d tasks were healthy", least)
+	}
+	s.expect(t, "2 of 2 healthy", "pass 1m", "count web")
+	s.expectUpdated(t)
+}
+
+func TestAChangeDuringASurgeKeepsTheTasksThatStandIn(t *testing.T) {
+	const surging = "count: 2, cpu: 0.1, update: {surge: 2}, command: "
+	for change, want := range map[string]int{
+		"scale web 4": 2, "scale web 3": 2, "scale web 1": 1, "rollback web": 2,
+		web(surging + "[serve, v3]"): 2, web(surging + "[fail]"): 2, web("count: 3, cpu: 0.1, command: [serve, v3]"): 2,
+	} {
+		for delay := time.Duration(0); delay < 6*time.Second; delay += 500 * time.Millisecond {
+			s := newStory(t, "found 2 east", web(surging+"[warm, v1]"), "pass 9s", web(surging+"[warm, v2]"), "pass 4s", fmt.Sprint("pass ", delay))
+			s.play(change)
+			if least := s.leastHealthy(40 * time.Second); least < want {
+				t.Fatalf("%q, %v into the surge, left %d tasks healthy", change, delay, least)
+			}
+			s.expectUpdated(t)
+		}
+	}
+}
+
+func TestScalingDownKeepsAStandInForATaskThatIsBeingReplaced(t *testing.T) {
+	s := newStory(t, "found 2 east", releaseOf(4, 1, "serve"), "pass 5s", releaseOf(4, 1, "ail"), "pass 2s", "scale web 1")
+	if least := s.leastHealthy(20 * time.Second); least != 1 {
+		t.Errorf("%d tasks were healthy", least)
+	}
+}
+
+func TestBadSurgesInARowAreAllAccepted(t *testing.T) {
+	s := newStory(t, "found 2 east", releaseOf(2, 1, "serve"), "pass 5s")
+	for i := range 12 {
+		s.expect(t, "web: updated", web(fmt.Sprintf("count: 2, update: {surge: 1}, command: [ail, v%d]", i)))
+		if least := s.leastHealthy(2 * time.Second); least != 2 {
+			t.Fatalf("update %d left %d tasks healthy", i, least)
 		}
 	}
 }

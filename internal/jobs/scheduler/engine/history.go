@@ -11,7 +11,7 @@ import (
 // maxHistory keeps a job's row small, because it is written whole.
 const maxHistory = 20
 
-// A historyEntry says that a job took a template. It has nothing that a reader needs any right to see.
+// A historyEntry says that a job took a spec. It has nothing that a reader needs any right to see.
 type historyEntry struct {
 	Number    int          `json:"number"`
 	Version   string       `json:"version"`
@@ -20,9 +20,9 @@ type historyEntry struct {
 	Change    string       `json:"change"`
 }
 
-// noteVersion follows a change that may have given the job another template. It takes the job as it was before.
+// noteVersion follows a change that may have given the job another spec. It takes the job as it was before.
 func (p *part) noteVersion(before Job, change string) {
-	if before.Spec.Digest() == p.versions[0].digest {
+	if sameSpec(before.Spec, p.Spec) {
 		return
 	}
 	history := p.historyOf(before)

@@ -76,7 +76,7 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	if _, repeated := p.firstAnswer(req); repeated {
 		return true
 	}
-	if p.Outcome == "" && (p.RolledBack != "" || p.RolledBackBy != "" || p.FileCount != nil && !p.keepsCount(spec)) {
+	if p.Outcome == "" && (p.wasRolledBack() || p.FileCount != nil && !p.keepsCount(spec)) {
 		return false // Whatever the file has, it ends those.
 	}
 	if p.keepsCount(spec) {
@@ -191,11 +191,12 @@ func (d *Shard) Scale(name string, count int) error {
 	case p.Spec.Scale.Clamp(count) != count:
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "%s scales by its load, from %d to %d tasks", name, p.Spec.Scale.Min, p.Spec.Scale.Max).
 			Advise("Change `scale` in its file.")
-	case p.Spec.Count == count:
+	case p.Spec.Count == count && p.Leftover == 0:
 		return nil
 	}
 	j := p.Job
-	j.Spec.Count, j.FileCount = count, cmp.Or(j.FileCount, new(p.Spec.Count))
+	j.recount(count)
+	j.FileCount = cmp.Or(j.FileCount, new(p.Spec.Count))
 	if err := d.checkRoom(p, j.Spec); err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ type task struct {
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }
 func (t *task) board() *Board  { return t.part.shard.board }
 func (t *task) here() bool     { return t.In == t.part.place() }
-func (t *task) wanted() bool   { return t.part.Outcome == "" && t.index < t.part.size() }
+func (t *task) wanted() bool   { return t.part.Outcome == "" && t.part.wants(t.index) }
 func (t *task) saved() bool    { return t.changed <= t.part.shard.saved }
 
 func (t Task) over() bool { return t.State.ended() && t.In == 0 }

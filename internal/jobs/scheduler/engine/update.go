@@ -89,18 +89,15 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 	} else if digest := spec.Digest(); digest != p.versions[0].digest {
 		goesBack := digest == p.versions[len(p.versions)-1].digest // All its tasks have run that.
 		j.beginUpdate(spec, spec.Update.Canary > 0 && !goesBack)
-	} else if j.gated() && spec.Update.Canary == 0 {
-		j.Gate = ""
+	} else {
+		j.amend(spec)
 	}
 	if len(j.Older) > maxStages {
 		return tooManyUpdates(spec.Name)
 	}
 	j.Spec, j.RequestID, j.Change, j.RolledBack, j.RolledBackBy = spec, req.RequestID, adminapi.JobUpdated, "", ""
 	before := p.Job
-	if digest := spec.Digest(); digest != p.versions[0].digest {
-		last := p.versions[len(p.versions)-1]
-		p.Fallback = &fallback{From: digest, Template: *last.Template, Weight: last.weight}
-	}
+	p.Fallback = p.fallbackFrom(spec)
 	p.revise(j)
 	p.noteVersion(before, adminapi.JobUpdated)
 	return nil
@@ -115,14 +112,25 @@ func (j Job) keepsCount(file job.Spec) bool {
 	return file.Scale != nil || j.FileCount != nil && *j.FileCount == file.Count
 }
 
+// amend gives the job a spec with the template that it has already.
+func (j *Job) amend(spec job.Spec) {
+	if spec.Count != j.Spec.Count {
+		j.recount(spec.Count)
+	}
+	if j.Spec = spec; j.gated() && spec.Update.Canary == 0 {
+		j.Gate = ""
+	}
+}
+
 // beginUpdate gives the job a new spec. Its tasks go on with the templates that they have, until Roll reaches them.
 func (j *Job) beginUpdate(spec job.Spec, canaries bool) {
+	j.keepSurplus(spec.Count)
 	last := j.newest()
 	if len(j.Older) == 0 {
 		last.Below = job.MaxCount
 	}
 	j.Spec, j.Updated, j.Early, j.Stranded, j.Older = spec, 0, nil, 0, slices.Concat([]Stage{last}, j.Older)
-	if j.Extra, j.Gate = 0, ""; canaries {
+	if j.Gate = ""; canaries {
 		j.Gate = gateCanary
 	}
 	allAtOnce := spec.Update.Parallel >= spec.Count && spec.Update.Surge == 0 && !canaries // Their health then does not matter.
@@ -130,7 +138,8 @@ func (j *Job) beginUpdate(spec job.Spec, canaries bool) {
 }
 
 func (j *Job) endUpdate() {
-	if j.Updated, j.Early, j.Stranded, j.Older, j.Extra = 0, nil, 0, nil, 0; j.gated() {
+	j.Updated, j.Early, j.Stranded, j.Older, j.Surplus = 0, nil, 0, nil, Surplus{}
+	if j.gated() {
 		j.Gate = ""
 	}
 }
@@ -177,43 +186,62 @@ func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
 		return true
 	}
 	s := p.survey(tasks)
+	p.noteProven(slices.Concat(s.own, s.extra))
 	switch {
 	case p.rollBackIfFailing(slices.Concat(s.replacing, s.extra)):
 		return true
-	case s.allowed <= 0 && p.Extra == 0 && p.Spec.Update.Surge == 0 && !p.gated():
+	case s.allowed <= 0 && p.size() == p.Spec.Count && p.Spec.Update.Surge == 0 && !p.gated():
 		return true
 	case len(tasks) < p.size():
 		return false
 	}
 	j := p.Job
+	p.releaseSurplus(&j, s)
 	switch {
 	case j.gated():
 		p.tryCanaries(&j, s)
-	case !slices.ContainsFunc(s.own, p.unsettled):
+	case p.allSettled(s.own):
 		j.endUpdate()
 	case j.Spec.Update.Surge > 0:
 		p.surge(&j, s)
 	default:
-		j.Extra = 0
+		j.setExtra(0)
 		p.replace(&j, s, s.allowed, s.allowed-len(s.down))
 	}
-	if j.Updated > p.Updated || len(j.Early) > len(p.Early) || len(j.Older) == 0 || j.Extra != p.Extra || j.Gate != p.Gate {
+	if j.Updated > p.Updated || len(j.Early) > len(p.Early) || len(j.Older) == 0 || !j.Surplus.equal(p.Surplus) || j.Gate != p.Gate {
 		p.revise(j)
 	}
 	return true
 }
 
+// allSettled does not wait for the tasks that have never had room, once another has shown that the new version works.
+func (p *part) allSettled(own []adminapi.TaskStatus) bool {
+	tried := slices.DeleteFunc(slices.Clone(own), neverHadRoom)
+	return !slices.ContainsFunc(tried, p.unsettled) && (len(tried) > 0 || len(own) == 0)
+}
+
+func neverHadRoom(t adminapi.TaskStatus) bool { return t.NoRoom && t.Runs == 0 }
+
 // A survey sorts the tasks of a service that is being updated.
 type survey struct {
-	own, extra      []adminapi.TaskStatus
-	replacing, down []adminapi.TaskStatus // Of own. See outOfService.
+	own, extra, standIns []adminapi.TaskStatus
+	replacing, down      []adminapi.TaskStatus // Of own. See outOfService.
 
 	// allowed is how many more may be replaced at once. Those that wait for the room which the update frees do not count.
 	allowed int
 }
 
 func (p *part) survey(tasks []adminapi.TaskStatus) (s survey) {
-	s.own, s.extra = p.split(tasks)
+	for _, t := range tasks {
+		switch {
+		case t.Index < p.Spec.Count:
+			s.own = append(s.own, t)
+		case p.isExtra(t.Index):
+			s.extra = append(s.extra, t)
+		case p.standsIn(t.Index):
+			s.standIns = append(s.standIns, t)
+		}
+	}
 	s.replacing, s.down = p.outOfService(s.own)
 	// A task that the update has stopped itself must count even if it finds no room, or the update could stop them all.
 	s.allowed = cmp.Or(p.Spec.Update.Surge, p.Spec.Update.Parallel) - len(s.replacing) + min(p.Stranded, countWithNoRoom(s.replacing))
@@ -223,22 +251,11 @@ func (p *part) survey(tasks []adminapi.TaskStatus) (s survey) {
 	return s
 }
 
-func (p *part) split(tasks []adminapi.TaskStatus) (own, extra []adminapi.TaskStatus) {
-	for _, t := range tasks {
-		if t.Index < p.Spec.Count {
-			own = append(own, t)
-		} else if t.Index < p.size() {
-			extra = append(extra, t)
-		}
-	}
-	return own, extra
-}
-
 // tryCanaries is the step of the phases Canary and Paused. With a surge the canaries are extra tasks, and no other is touched.
 func (p *part) tryCanaries(j *Job, s survey) {
 	wanted, canaries := min(j.Spec.Update.Canary, j.Spec.Count), s.extra
-	if j.Extra = wanted; j.Spec.Update.Surge == 0 {
-		j.Extra, canaries = 0, slices.DeleteFunc(slices.Clone(s.own), func(t adminapi.TaskStatus) bool { return !p.newest().has(t.Index) })
+	if j.setExtra(wanted * oneIf(j.Spec.Update.Surge > 0)); j.Spec.Update.Surge == 0 {
+		canaries = slices.DeleteFunc(slices.Clone(s.own), func(t adminapi.TaskStatus) bool { return !p.newest().has(t.Index) })
 		allowed := min(s.allowed, wanted-len(canaries))
 		p.replace(j, s, allowed, allowed-len(s.down))
 	}
@@ -250,7 +267,7 @@ func (p *part) tryCanaries(j *Job, s survey) {
 // surge is the step of the phase Rolling that stops a healthy task only while an extra one stands in for it.
 func (p *part) surge(j *Job, s survey) {
 	if slices.ContainsFunc(s.own, func(t adminapi.TaskStatus) bool { return p.versionFor(t.Index).digest != p.versions[0].digest }) {
-		j.Extra = max(j.Extra, min(j.Spec.Update.Surge, j.Spec.Count))
+		j.setExtra(max(j.Extra, min(j.Spec.Update.Surge, j.Spec.Count)))
 	}
 	ready := len(slices.DeleteFunc(slices.Clone(s.extra), p.unsettled))
 	p.replace(j, s, s.allowed, min(s.allowed, ready-len(s.replacing))-len(s.down))
@@ -282,7 +299,7 @@ func (p *part) shrinks() bool {
 func (p *part) outOfService(tasks []adminapi.TaskStatus) (replacing, down []adminapi.TaskStatus) {
 	newest := p.newest()
 	for _, t := range tasks {
-		if reached := newest.has(t.Index); reached && p.unsettled(t) {
+		if reached := newest.has(t.Index); reached && p.unsettled(t) && !neverHadRoom(t) {
 			replacing = append(replacing, t)
 		} else if !reached && p.isDown(t) {
 			down = append(down, t)
@@ -334,9 +351,8 @@ func (p *part) awaitedByUpdate(tasks []adminapi.TaskStatus) (t adminapi.TaskStat
 	if len(p.Older) == 0 {
 		return t, false
 	}
-	own, extra := p.split(tasks)
-	replacing, down := p.outOfService(own)
-	tasks = slices.Concat(extra, replacing, down, own)
+	s := p.survey(tasks)
+	tasks = slices.Concat(s.extra, s.replacing, s.down, s.own)
 	if i := slices.IndexFunc(tasks, p.unsettled); i >= 0 {
 		return tasks[i], true
 	}

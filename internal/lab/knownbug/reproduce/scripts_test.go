@@ -21,12 +21,6 @@ var scripts = []script{
 	// Backups.
 	{command: "shown-6-resumed-restore-brings-back-deleted-keys.py", bug: knownbug.Bug{ID: "shown-6", Symptom: verdict, Soak: true}},
 
-	// Jobs that do the wrong thing.
-	{command: "tasks-4-rollback-undoes-an-earlier-release.py", bug: knownbug.Bug{ID: "tasks-4", Symptom: verdict, Soak: true}},
-	{command: "tasks-17-automatic-rollback-goes-back-two-releases.py", bug: knownbug.Bug{ID: "tasks-17", Symptom: verdict, Soak: true}},
-	{command: "user-2-rollback-keeps-the-bad-releases-count.py", bug: knownbug.Bug{ID: "user-2", Symptom: verdict, Soak: true}},
-	{command: "tasks-13-change-during-a-surge-stops-every-healthy-task.py", needs: "/usr/bin/python3", bug: knownbug.Bug{ID: "tasks-13", Symptom: verdict, Soak: true}},
-
 	// Security.
 	{command: "known-50-revoked-admin-token-revives.py", bug: knownbug.Bug{ID: "known-50", Symptom: verdict, Soak: true}},
 

@@ -1,0 +1,16 @@
+# A rollback restored the wrong release, and a change stopped the tasks that were serving
+
+- Bugs: tasks-4, tasks-17, user-2, tasks-13
+- Status: fixed
+- Found by: independent tests of jobs, and of a new shop's first week
+- Tests: in `internal/jobs/scheduler/update_test.go`
+
+| Bug | How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| tasks-4 | After a change of count or priority, `job rollback` brought back the release before. | Only a new template was an update. | The fallback is the whole spec, at every update. | `TestARollbackRestoresTheWholeReleaseBefore` |
+| tasks-17 | An automatic rollback went back two releases. | A task that never had room kept an update from ending, and the target was what all tasks had run. | Such a task holds nothing up, and the target is the last proven release. | `TestATaskThatNeverHadRoomDoesNotKeepAnUpdateFromEnding`, `TestARollbackPassesOverOnlyAReleaseThatWasNeverProven` |
+| user-2 | A bad release with a lower count stopped four of six tasks for good. | The count applied at once, and was not restored. | It applies at the update's end. | `TestALowerCountWaitsForTheEndOfItsUpdate` |
+| tasks-13 | A scaling, rollback or update during a surge left no healthy task. | Extra tasks were known by their place after the count. | They keep their indices and versions while others are out of service. | `TestAChangeDuringASurgeKeepsTheTasksThatStandIn` |
+
+Scaling down during an update with no surge had the same effect, if it kept just the task that was being replaced. It now leaves a stand-in too.
+[Entry 9300](../9300-a-release-is-the-whole-spec.md) has the options and the cost.
