@@ -12,13 +12,11 @@ const autoscaleEvery = 2 * time.Second
 func (s *Scheduler) keepAutoscaling(t *actor.Task) {
 	for {
 		t.Sleep(autoscaleEvery)
-		var rounds []func(*actor.Task)
 		for _, f := range s.files() {
 			for _, name := range f.Autoscaling() {
-				rounds = append(rounds, func(t *actor.Task) { s.autoscale(t, f, name) })
+				s.once(t, chore{"scale", name}, func(t *actor.Task) { s.autoscale(t, f, name) })
 			}
 		}
-		actor.Each(t, rounds, func(t *actor.Task, round func(*actor.Task)) { round(t) }) // Each may wait for a silent cell.
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Scheduler) keepSpreading(t *actor.Task) {
 		t.Sleep(spreadEvery)
 		for _, f := range s.files() {
 			for _, name := range f.Spreading() {
-				s.spread(t, f, name, s.allTasks(t, f, name))
+				s.once(t, chore{"spread", name}, func(t *actor.Task) { s.spread(t, f, name, s.allTasks(t, f, name)) })
 			}
 		}
 	}

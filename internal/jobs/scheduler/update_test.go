@@ -221,3 +221,17 @@ func TestBadSurgesInARowAreAllAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentCellSlowsNoOtherServicesUpdate(t *testing.T) {
+	s := newStory(t, "found 2 east west north")
+	for i := range 10 {
+		spread := "run name: " + s.nameIn("east", fmt.Sprint("spread-", i)) + ", kind: service, count: 3, cpu: 0.01, spread: cells, update: {canary: 1}, command: "
+		s.play(spread+"[serve, v1]", "pass 1s", spread+"[serve, v2]")
+	}
+	name := s.nameIn("east", "local")
+	local := "run name: " + name + ", kind: service, count: 4, cpu: 0.01, command: "
+	s.play(local+"[serve, v1]", "pass 5s", "cut north", local+"[serve, v2]", "pass 15s")
+	if status, err := s.status(name); err != nil || status.Updating {
+		t.Errorf("the update has not ended: %s, %v", status.Reason, err)
+	}
+}

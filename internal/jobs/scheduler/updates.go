@@ -18,7 +18,9 @@ func (s *Scheduler) keepRolling(t *actor.Task) {
 		t.Sleep(rollEvery)
 		for _, f := range s.files() {
 			for _, name := range f.Updating() {
-				s.survey(t, f, name, func(tasks []adminapi.TaskStatus) bool { return f.Roll(name, tasks) })
+				s.once(t, chore{"roll", name}, func(t *actor.Task) {
+					s.survey(t, f, name, func(tasks []adminapi.TaskStatus) bool { return f.Roll(name, tasks) })
+				})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -187,6 +188,9 @@ type JobStatus struct {
 	Versions []JobVersion `json:"versions"` // The last few, the oldest first.
 	Runs     []JobRun     `json:"runs"`     // Likewise.
 
+	// FirstRunEpoch is the FirstEpoch of a schedule's first run, once there is a later one.
+	FirstRunEpoch job.LeaseEpoch `json:"first_run_epoch,omitempty"`
+
 	Submitter string          `json:"submitter,omitempty"` // The name of the token that submitted Spec.
 	Tables    job.TableAccess `json:"tables"`              // What the tasks that run Spec may read and write.
 
@@ -205,6 +209,9 @@ type JobStatus struct {
 	Tasks []TaskStatus `json:"tasks"`
 	Next  int          `json:"next,omitempty"` // The From of the next page, if there is one.
 }
+
+// OutputEpoch returns the lowest lease epoch whose output is the job's. That of a schedule includes its earlier runs.
+func (s *JobStatus) OutputEpoch() job.LeaseEpoch { return cmp.Or(s.FirstRunEpoch, s.FirstEpoch) }
 
 // CheckTeam refuses a caller whose token is for other teams' jobs.
 func (s *JobStatus) CheckTeam(callers job.Scope) error {

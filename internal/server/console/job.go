@@ -104,7 +104,7 @@ func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAcces
 	view.Tasks = slices.SortedStableFunc(slices.Values(status.Tasks), func(a, b adminapi.TaskStatus) int { return interest(b) - interest(a) })
 	view.Tasks = view.Tasks[:min(len(view.Tasks), maxTasks)]
 
-	req := adminapi.OutputRequest{Job: s.job, FirstEpoch: status.FirstEpoch, Tail: maxLines, Within: &viewers, Teams: scope.Teams}
+	req := adminapi.OutputRequest{Job: s.job, FirstEpoch: status.OutputEpoch(), Tail: maxLines, Within: &viewers, Teams: scope.Teams}
 	if s.task != everyTask {
 		req.Task = &s.task
 	}

@@ -73,7 +73,7 @@ func (v *logView) run(ctx context.Context) error {
 		return badUsage("it has %s, numbered from 0, and no task %d", count(seen.job.Count, "task"), *v.task)
 	}
 	v.reader = logs.NewReader(logs.Config{
-		Request: adminapi.OutputRequest{Job: v.name, FirstEpoch: seen.job.FirstEpoch, Task: v.task},
+		Request: adminapi.OutputRequest{Job: v.name, FirstEpoch: seen.job.OutputEpoch(), Task: v.task},
 		Token:   seen.token, Timeout: cmp.Or(v.timeout, defaultTimeout),
 		Silenced: v.noteSilence,
 	})

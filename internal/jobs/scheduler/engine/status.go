@@ -128,7 +128,7 @@ func (d *Shard) Status(req adminapi.JobRequest, others []Account, reach Reach) (
 	s = adminapi.JobStatus{
 		JobSummary: a.Total(reach), Spec: p.Spec, Version: p.versions[0].digest, Updating: len(p.Older) > 0,
 		Tasks: p.fillIn(req.From, &a, reach), Silent: reach.Silent, RolledBack: p.RolledBack,
-		RolledBackBy: p.RolledBackBy, Phase: p.phase(), Versions: p.describeHistory(),
+		RolledBackBy: p.RolledBackBy, Phase: p.phase(), Versions: p.describeHistory(), FirstRunEpoch: p.Continues,
 	}
 	s.Submitter, s.ByAdmin = p.Spec.Delegation.Submitter, p.Spec.Delegation.Admin
 	s.Tables = p.Spec.Delegation.Tables

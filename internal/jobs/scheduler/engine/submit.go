@@ -49,8 +49,11 @@ func (d *Shard) submit(req adminapi.SubmitRequest) (change string, err error) {
 	case p.Ended != 0, p.Next != 0:
 		p.keepLastRun()
 		j := d.newJob(req)
-		j.Reused = true
-		p.follow(j)
+		if j.Reused = true; p.Next != 0 {
+			p.succeedRun(j)
+		} else {
+			p.follow(j)
+		}
 		return adminapi.JobCreated, nil
 	case p.Outcome != "":
 		return "", adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the last job named %s is still stopping", spec.Name)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -27,9 +28,18 @@ type Timing struct {
 	// Met are the jobs that it waits for and that have succeeded. They may since have been forgotten, or run again.
 	Met []string `json:"met,omitempty"`
 
+	// Awaits has, for a job with no schedule, the Run of each Prerequisite when it was submitted.
+	Awaits map[string]kv.Timestamp `json:"awaits,omitempty"`
+
 	// These are for a job with a schedule. Next is zero once the job has been stopped.
 	Scheduled kv.Timestamp `json:"scheduled,omitempty"` // Of this run.
 	Next      kv.Timestamp `json:"next,omitempty"`
+
+	// Pending says that this run has not been accepted, so that no cell has started it. The next time takes its place.
+	Pending bool `json:"pending,omitempty"`
+
+	// Continues is the Serial of the first run since the schedule was last stopped, if this is a later one.
+	Continues job.LeaseEpoch `json:"continues,omitempty"`
 }
 
 // A pastRun is a time of a schedule that is over.
@@ -63,7 +73,18 @@ func (d *Shard) firstTiming(spec job.Spec) (t Timing) {
 			last = max(last, p.Runs[len(p.Runs)-1].Scheduled)
 		}
 		t.Scheduled = after(*spec.Schedule, last)
-		t.Next = after(*spec.Schedule, t.Scheduled)
+		t = d.parts[spec.Name].timingFrom(*spec.Schedule, after(*spec.Schedule, last))
+	}
+	return t
+}
+
+// timingFrom is for a run that takes the place of a part, which may be nil.
+func (p *part) timingFrom(schedule job.Schedule, at kv.Timestamp) Timing {
+	t := Timing{Held: true, Scheduled: at, Next: after(schedule, at), Pending: release.IsActive(release.Protocol15)}
+	if p != nil && p.Next != 0 && release.IsActive(release.Protocol15) {
+		if t.Continues = p.Continues; p.Ended != 0 {
+			t.Continues = cmp.Or(p.Continues, p.Serial)
+		}
 	}
 	return t
 }
@@ -84,8 +105,32 @@ type Due struct {
 	Serial    job.LeaseEpoch
 	Scheduled time.Time // Zero without a schedule.
 	After     []string  // Those that have yet to be seen to succeed.
+	Pending   bool      // See Timing.
 
-	Since kv.Timestamp // When it began to wait for those.
+	since  kv.Timestamp
+	awaits map[string]kv.Timestamp
+}
+
+// Since returns the time whose run of another job this one waits for. See Shard.Prerequisite.
+func (due Due) Since(other string) kv.Timestamp {
+	if run, noted := due.awaits[other]; noted {
+		return run
+	}
+	return due.since
+}
+
+// NoteAwaited tells a job that has just been created what it found of those that it waits for.
+func (d *Shard) NoteAwaited(name string, found map[string]Prerequisite) {
+	p := d.parts[name]
+	if !p.Held || p.Outcome != "" || p.Spec.Schedule != nil || p.Awaits != nil || !release.IsActive(release.Protocol15) {
+		return
+	}
+	j := p.Job
+	j.Awaits = map[string]kv.Timestamp{}
+	for other, r := range found {
+		j.Awaits[other] = r.Run
+	}
+	p.revise(j)
 }
 
 // KeepTime accepts the runs that are due, and fails the jobs that are past their time limits. It returns those that are held.
@@ -96,9 +141,8 @@ func (d *Shard) KeepTime() (due []Due) {
 		if p.Next != 0 && wall >= p.Next {
 			p.catchUp()
 		}
-		if p.Held && p.Outcome == "" && wall >= p.Scheduled {
-			unmet := slices.DeleteFunc(slices.Clone(p.Spec.After), func(other string) bool { return slices.Contains(p.Met, other) })
-			due = append(due, Due{name, p.Serial, timeOf(p.Scheduled), unmet, cmp.Or(p.Scheduled, p.Submitted)})
+		if p.Held && p.Outcome == "" && wall >= p.Scheduled && !(p.Pending && wall >= p.Next) {
+			due = append(due, Due{name, p.Serial, timeOf(p.Scheduled), p.unmet(), p.Pending, cmp.Or(p.Scheduled, p.Submitted), p.Awaits})
 		}
 	}
 	return due
@@ -117,7 +161,8 @@ func (p *part) enforceTimeLimit() {
 func (p *part) catchUp() {
 	j, wall, schedule := p.Job, p.shard.board.wall, *p.Spec.Schedule
 	passedOver, runs := adminapi.Missed, slices.Clone(p.Runs)
-	if p.Ended == 0 {
+	underWay := p.Ended == 0 && !p.Pending
+	if underWay {
 		passedOver = adminapi.Skipped
 	}
 	following := after(schedule, j.Next)
@@ -129,18 +174,27 @@ func (p *part) catchUp() {
 		count++
 	}
 	switch {
-	case p.Ended != 0:
-		runs = append(runs, pastRun{p.Scheduled, p.Outcome})
-		j = Job{
+	case !underWay:
+		p.setRuns(append(runs, pastRun{p.Scheduled, cmp.Or(p.Outcome, adminapi.Missed)}))
+		p.succeedRun(Job{
 			Spec: p.Spec, Head: p.Head, Serial: p.shard.epochAfter(p.shard.header.Last), Revision: 1, RequestID: p.RequestID, Change: p.Change,
-			Submitted: wall, Reused: true, Timing: Timing{Held: true, Scheduled: j.Next, Next: following},
-		}
+			Submitted: wall, Reused: true, Timing: p.timingFrom(schedule, j.Next),
+		})
+		return
 	case schedule.Overlap != job.Wait:
 		runs, j.Next = append(runs, pastRun{j.Next, adminapi.Skipped}), following
 	case j.Next == p.Next:
 		return
 	}
 	p.noteRuns(j, runs)
+}
+
+// succeedRun has another run of a schedule, which may have been changed, take the place of this one.
+func (p *part) succeedRun(j Job) {
+	before, history := p.Job, p.historyOf(p.Job)
+	p.revise(j)
+	p.History = history
+	p.noteVersion(before, adminapi.JobUpdated)
 }
 
 func (p *part) noteRuns(j Job, runs []pastRun) {
@@ -167,6 +221,17 @@ func (d *Shard) heldPart(due Due) *part {
 	return nil
 }
 
+// Accept makes a pending run one that no later time replaces, and reports whether it still was due.
+func (d *Shard) Accept(due Due) bool {
+	p := d.heldPart(due)
+	if p != nil {
+		j := p.Job
+		j.Pending = false
+		p.revise(j)
+	}
+	return p != nil
+}
+
 // Start lets the tasks of a job that is due start, and reports whether it still was.
 func (d *Shard) Start(due Due) bool {
 	p := d.heldPart(due)
@@ -178,13 +243,19 @@ func (d *Shard) Start(due Due) bool {
 	return p != nil
 }
 
-// NoteMet says that some of the jobs which one waits for have succeeded.
-func (d *Shard) NoteMet(due Due, met []string) {
-	if p := d.heldPart(due); p != nil && len(met) > 0 {
+// NoteMet says that a job which one waits for has succeeded. It reports whether all have.
+func (d *Shard) NoteMet(due Due, other string) (all bool) {
+	p := d.heldPart(due)
+	if p != nil && !slices.Contains(p.Met, other) {
 		j := p.Job
-		j.Met = slices.Concat(j.Met, met)
+		j.Met = append(slices.Clone(j.Met), other)
 		p.revise(j)
 	}
+	return p != nil && len(p.unmet()) == 0
+}
+
+func (p *part) unmet() []string {
+	return slices.DeleteFunc(slices.Clone(p.Spec.After), func(other string) bool { return slices.Contains(p.Met, other) })
 }
 
 // Abort fails a job that is due, and can never start.
@@ -239,58 +310,4 @@ func (p *part) describeRuns(present adminapi.JobState) []adminapi.JobRun {
 	}
 	slices.SortStableFunc(runs, func(a, b adminapi.JobRun) int { return a.Scheduled.Compare(b.Scheduled) })
 	return runs
-}
-
-// A Prerequisite is what the head of one job says to another that waits for it.
-type Prerequisite struct {
-	Outcome adminapi.JobState `json:"outcome,omitempty"` // Of the run that the other waits for, once that has ended.
-	NextRun time.Time         `json:"next_run,omitzero"`
-	After   []string          `json:"after,omitempty"` // Those that it waits for, or will.
-}
-
-// Prerequisite describes a job at its head, for one that has waited since some time. Zero stands for now.
-func (d *Shard) Prerequisite(name string, since kv.Timestamp) (r Prerequisite, err error) {
-	p, err := d.head(name)
-	if err != nil {
-		return r, err
-	}
-	if p.Spec.Kind != job.Batch {
-		return r, adminapi.Errorf(adminapi.Invalid, "bad_job", "after: %s is a service, which never succeeds", name)
-	}
-	r.NextRun, r.Outcome = p.nextRun(), p.outcomeSince(since)
-	if p.Next != 0 || p.Held && p.Outcome == "" {
-		r.After = p.Spec.After
-	}
-	return r, nil
-}
-
-// outcomeSince returns the outcome of the run that a job has waited for since some time, or nothing until that has ended. The next
-// run may have taken its place before the job asks again.
-func (p *part) outcomeSince(since kv.Timestamp) adminapi.JobState {
-	if p.Spec.Schedule != nil && p.Next == 0 && p.Ended != 0 {
-		return adminapi.Stopped // Whatever its last run did.
-	}
-	if since != 0 && p.Scheduled > since && p.Submitted > since {
-		if run, found := p.runFor(since); found {
-			return run.State
-		}
-	}
-	if p.Ended == 0 {
-		return ""
-	}
-	return p.Outcome
-}
-
-// runFor returns the past run that was the latest at some time. If that time was missed or came before them all, it is the first after it.
-func (p *part) runFor(at kv.Timestamp) (run pastRun, found bool) {
-	for _, r := range p.Runs {
-		switch {
-		case r.State == adminapi.Skipped:
-		case r.Scheduled > at && found:
-			return run, true
-		default:
-			run, found = r, r.State != adminapi.Missed
-		}
-	}
-	return run, found
 }

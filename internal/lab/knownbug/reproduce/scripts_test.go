@@ -35,7 +35,6 @@ var scripts = []script{
 	{command: "fleetrec-11-waiting-writes-stall-beside-a-working-standby.py", bug: knownbug.Bug{ID: "fleetrec-11", Symptom: verdict, Soak: true}},
 	{command: "shown-10-second-dead-keeper-is-not-replaced.py", bug: knownbug.Bug{ID: "shown-10", Symptom: verdict, Soak: true}},
 	{command: "store-1-expiring-cold-keys-stall-every-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-1", Symptom: verdict, Soak: true}},
-	{command: "tasks-12-waiting-jobs-stop-the-scheduler.py", bug: knownbug.Bug{ID: "tasks-12", Symptom: verdict, Soak: true}},
 	{command: "ops-6-restored-shards-cannot-be-reopened.py", bug: knownbug.Bug{ID: "ops-6", Symptom: verdict, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
@@ -60,17 +59,12 @@ var scripts = []script{
 	{command: "shown-18-feed-halves-what-a-request-may-store.py", bug: knownbug.Bug{ID: "shown-18", Symptom: verdict, Soak: true}},
 
 	// Jobs.
-	{command: "after-1-job-runs-after-a-late-run-that-failed.py", bug: knownbug.Bug{ID: "after-1", Symptom: verdict, Soak: true}},
 	{command: "tasks-10-schedule-stops-while-another-cell-is-down.py", bug: knownbug.Bug{ID: "tasks-10", Symptom: verdict, Soak: true}},
-	{command: "tasks-3-outage-runs-the-oldest-time-and-drops-the-latest.py", bug: knownbug.Bug{ID: "tasks-3", Symptom: verdict, Soak: true}},
 	{command: "user-3-checkout-waits-for-its-teams-preemptible-tasks.py", bug: knownbug.Bug{ID: "user-3", Symptom: verdict, Soak: true}},
 	{command: "tasks-9-service-that-outgrew-its-room-never-shrinks.py", bug: knownbug.Bug{ID: "tasks-9", Symptom: verdict, Soak: true}},
 	{command: "known-62-lost-task-waits-for-a-preemptible-tasks-grace.py", bug: knownbug.Bug{ID: "known-62", Symptom: verdict, Soak: true}},
 	{command: "shop-13-new-cell-takes-services-out-of-a-region.py", bug: knownbug.Bug{ID: "shop-13", Symptom: verdict, Soak: true}},
-	{command: "tasks-18-silent-cell-slows-other-services-updates.py", bug: knownbug.Bug{ID: "tasks-18", Symptom: verdict, Soak: true}},
 	{command: "tasks-14-one-jobs-secret-file-makes-nodes-unfit.py", bug: knownbug.Bug{ID: "tasks-14", Symptom: verdict, Soak: true}},
 	{command: "tasks-20-preemptible-job-never-fits-during-a-loan.py", bug: knownbug.Bug{ID: "tasks-20", Symptom: verdict, Soak: true}},
-	{command: "user-4-next-scheduled-run-hides-a-failed-runs-output.py", bug: knownbug.Bug{ID: "user-4", Symptom: verdict, Soak: true}},
-	{command: "user-8-each-scheduled-run-moves-the-time-of-its-version.py", bug: knownbug.Bug{ID: "user-8", Symptom: verdict, Soak: true}},
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 }
