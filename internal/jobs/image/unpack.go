@@ -133,7 +133,7 @@ func (t *tree) create(name string, h *tar.Header) error {
 		if err := t.root.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		return t.root.Chmod(name, mode|0o770)
+		return t.root.Chmod(name, mode|0o770|h.FileInfo().Mode()&fs.ModeSticky)
 	case tar.TypeSymlink:
 		return t.root.Symlink(h.Linkname, name)
 	case tar.TypeLink:

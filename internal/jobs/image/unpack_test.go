@@ -15,8 +15,6 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
 	"github.com/google/go-containerregistry/pkg/v1/types"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // layerOf takes entries as `ls -F` marks them: d/ is a folder, p| a pipe and l@to a link. h=to is a hard link.
@@ -127,9 +125,6 @@ func TestABusyRegistryIsNotTheImagesFault(t *testing.T) {
 }
 
 func TestAFolderKeepsItsStickyBit(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "public-31", Symptom: `/tmp has the mode drwx`}) {
-		return
-	}
 	source, _ := imageOfLayers(t, v1.Config{}, archiveOf(t, tar.Header{Name: "tmp/", Typeflag: tar.TypeDir, Mode: 0o1777}))
 	image, _, err := openStore(t).Fetch(t.Context(), source)
 	must(t, err)

@@ -149,15 +149,20 @@ func (r *run) furnish(ctx context.Context, dir string, files []job.File) error {
 // explainFileError blames the job for a path that no node could create. From an error of the node's own it removes the
 // path, because such an error becomes the node's problem, and so appears in the reasons of other jobs.
 func explainFileError(err error) error {
-	pathError, ok := errors.AsType[*fs.PathError](err)
-	if !ok || fetch.IsSources(err) {
+	var cause error
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		cause = pathError.Err
+	} else if linkError, ok := errors.AsType[*os.LinkError](err); ok {
+		cause = linkError.Err
+	}
+	if cause == nil || fetch.IsSources(err) {
 		return err
 	}
-	switch pathError.Err {
+	switch cause {
 	case syscall.ENAMETOOLONG, syscall.ENOTDIR, syscall.EISDIR, syscall.EEXIST:
 		return &fetch.SourceError{Source: "its files", Err: err}
 	}
-	return fmt.Errorf("cannot write a task's files: %w", pathError.Err)
+	return fmt.Errorf("cannot write a task's files: %w", cause)
 }
 
 func (r *run) plan(dir string, order job.Assignment, token string) supervisor.Plan {

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -309,4 +310,13 @@ CELLSTONE_SUPERVISOR=$work sh -c 'echo forged; exec sleep 3000'`, victim.Process
 	if proc.Of(victim.Process.Pid).Exited() {
 		t.Errorf("as user %d, it killed the process that a task had named", os.Geteuid())
 	}
+}
+
+func TestASecretsFileThatIsInTheWayFailsItsJobAndNotTheNode(t *testing.T) {
+	r := newRig(t, Settings{})
+	r.site.Authority = func() []byte { return []byte("authority") }
+	r.site.Secret = func(context.Context, string, string, job.Delegation) ([]byte, error) { return []byte("value"), nil }
+	spec := shell("true")
+	spec.Secrets = []job.Secret{{Name: "key", File: ".cellstone-ca.pem"}}
+	r.ends(r.start(spec), job.Failed, "file exists")
 }

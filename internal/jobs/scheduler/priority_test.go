@@ -134,3 +134,20 @@ func TestRoomIsKeptWhereItLeavesTheMostForLargerTasks(t *testing.T) {
 		"run name: flaky, kind: service, cpu: 0.1, command: [fail]", "pass 70s", "restart e1", "pass 1s")
 	s.expect(t, "large/0 starts on e1", "run name: large, cpu: 1, command: [serve]", "pass 1s")
 }
+
+func TestALostTaskDoesNotWaitForAPreemptibleTasksWholeGrace(t *testing.T) {
+	for _, steps := range [][]string{{"found 2 east"}, {"found 1 east west"}, {"found 1 east west north", "cut west"}} {
+		s := newStory(t, steps[0])
+		name := s.nameIn("east", "search")
+		s.play("run name: "+name+", kind: service, cpu: 1, priority: 80, command: [serve]", "pass 2s",
+			"run name: render, count: 2, cpu: 1, priority: 10, preemptible: true, grace: 5m, command: [linger, 5m]", "pass 10s")
+		s.play(steps[1:]...)
+		s.expect(t, name+"/0 starts", "kill e1", "pass 30s")
+	}
+}
+
+func TestAPreemptibleJobIsAcceptedWhileEveryBatchNodeIsLent(t *testing.T) {
+	s := newStory(t, "found 1 east", "lend east sale e1")
+	s.expect(t, "render: created", "run name: render, preemptible: true, command: [work, 1s]")
+	s.expect(t, "render/0 starts", "return east sale e1", "pass 5s")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
@@ -85,7 +86,30 @@ func (b *bidder) bid(t *actor.Task) bool {
 	b.heard = b.isMajority(replies)
 	contended := b.board(t).Settle(b.sum(replies, slices.Concat(b.missed, failed)), b.heard)
 	t.Until(shareEvery, func() bool { return !b.core.Stirred() })
+	b.askToYield(t, replies)
 	return !contended
+}
+
+// askToYield has other cells stop the preemptible tasks whose quota this cell's more urgent ones need.
+func (b *bidder) askToYield(t *actor.Task, replies map[string]bidReply) {
+	if !b.heard || !release.IsActive(release.Protocol15) {
+		return
+	}
+	holdings := map[string]map[string]engine.Holding{}
+	for name, reply := range replies {
+		holdings[name] = reply.Holdings
+	}
+	yields := b.core.Yields(holdings)
+	actor.Each(t, slices.Sorted(maps.Keys(yields)), func(t *actor.Task, name string) {
+		actor.Call[struct{}](t, actor.CellLeader(name), methodYield, yields[name], patience) // The next bid repeats it.
+	})
+}
+
+func (s *Scheduler) yield(t *actor.Task, yields []engine.Yield) (none struct{}, err error) {
+	for _, y := range yields {
+		s.board(t).Yield(y)
+	}
+	return none, nil
 }
 
 // otherCells returns apart those that have just been failed over.

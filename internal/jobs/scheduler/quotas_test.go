@@ -116,3 +116,44 @@ func TestALostTaskThatNeedsAllOfItsQuotaRunsInAnotherCellWithin30Seconds(t *test
 		}
 	}
 }
+
+// filler returns the step that runs preemptible tasks of the team, which take all their grace to stop.
+func (s *story) filler(home, kind string, count int) string {
+	return fmt.Sprintf("run name: %s, kind: %s, team: search, region: %s, count: %d, cpu: 1, preemptible: true, priority: 10, grace: 5m, command: [linger, 5m]",
+		s.nameIn(home, "filler"), kind, home, count)
+}
+
+func TestCheckoutTakesTheQuotaOfItsTeamsPreemptibleTasksInAnyCell(t *testing.T) {
+	for _, home := range []string{"east", "west"} {
+		for _, kind := range []string{"batch", "service"} {
+			s := withQuota(t, 3, "east west north")
+			s.expectStarts(t, 3, "lend east sale e4", "pass 3s", s.filler(home, kind, 3), "pass 5s")
+			got := s.play("run name: "+s.nameIn("east", "shop")+", kind: service, team: search, pool: checkout, count: 2, cpu: 0.5, command: [serve]", "pass 15s")
+			if strings.Count(got, " ends on ") != 1 || strings.Count(got, " starts on ") != 2 || strings.Count(got, "shop") != 3 {
+				t.Errorf("with a %s in %s:\n%s", kind, home, got)
+			}
+			s.expectNo(t, " on ", "kill-leader east", "pass 20s", "kill-leader west", "pass 20s")
+		}
+	}
+}
+
+func TestNoTaskGivesUpItsQuotaForNothing(t *testing.T) {
+	for _, urgent := range []string{
+		"priority: 10, cpu: 1",                 // It is no more urgent.
+		"priority: 90, cpu: 1, pool: checkout", // No node works for that pool.
+	} {
+		s := withQuota(t, 2, "east west")
+		s.expectStarts(t, 2, s.filler("west", "service", 2), "pass 5s")
+		s.expectNo(t, " on ", "run name: shop, kind: service, team: search, command: [serve], "+urgent, "pass 6m")
+	}
+}
+
+func TestAServiceThatOutgrewItsQuotaShrinksEachTime(t *testing.T) {
+	s := withQuota(t, 2, "east")
+	s.play("run name: web, kind: service, team: search, cpu: 0.5, scale: {min: 1, max: 4, cpu: 50}, command: [serve]")
+	s.expect(t, "4 of 4 healthy", "load 4", "pass 30s", "count web")
+	s.expect(t, "1 of 1 healthy", "load 0.1", "pass 5m", "count web")
+	s.policy.Quotas = map[string]job.Quota{"search": {CPU: new(3 * job.Core / 2)}}
+	s.expect(t, "3 of 4 healthy", "load 4", "pass 30s", "count web")
+	s.expect(t, "1 of 1 healthy", "load 0.1", "pass 5m", "count web")
+}

@@ -264,6 +264,7 @@ type TaskStatus struct {
 	LeaseEpoch job.LeaseEpoch `json:"lease_epoch"`
 	Reason     string         `json:"reason,omitempty"`
 	NoRoom     bool           `json:"no_room,omitempty"` // It is queued, and waits for nothing but a node.
+	Added      bool           `json:"added,omitempty"`   // It is queued, and has not run since its service was scaled down.
 
 	Runs     int    `json:"runs"`     // Leases granted.
 	Failures int    `json:"failures"` // Runs that cost a retry.

@@ -37,7 +37,7 @@ type need struct {
 // Autoscaling returns the services whose counts follow their loads.
 func (d *Shard) Autoscaling() []string { return d.namesOf(d.scaling, (*part).autoscales) }
 
-// autoscales is false after a rollback to a version that states no CPU, of which the target would be a share.
+// autoscales is false after a rollback, under protocol 14, to a version that states no CPU, of which the target would be a share.
 func (p *part) autoscales() bool {
 	return p.Spec.Scale != nil && p.Spec.CPU > 0 && p.Outcome == "" && p.isHead()
 }
@@ -56,13 +56,16 @@ func (d *Shard) CountForLoad(name string, tasks []adminapi.TaskStatus) (count in
 }
 
 // tasksNeeded goes by the tasks that have settled, so those that are queued or starting do not make it ask for more. While
-// there are any such, or an update is under way, it asks for no fewer than there are.
+// there are any such, or an update is under way, it asks for no fewer than there are. A task that has never had room is no such reason.
 func (p *part) tasksNeeded(tasks []adminapi.TaskStatus) (needed int) {
 	var load job.CPU
+	var unplaced []int
 	measured := 0
 	for _, t := range tasks {
 		if t.Load > 0 && p.healthyForLong(t) {
 			load, measured = load+t.Load, measured+1
+		} else if neverHadRoom(t) {
+			unplaced = append(unplaced, t.Index)
 		}
 	}
 	each := p.Spec.CPU * job.CPU(p.Spec.Scale.CPU)
@@ -70,8 +73,11 @@ func (p *part) tasksNeeded(tasks []adminapi.TaskStatus) (needed int) {
 	if 100*load >= p.Spec.CPU*job.CPU(measured)*job.CPU(saturated) {
 		needed = max(needed, surgeFactor*measured)
 	}
-	if measured < len(tasks) || len(p.Older) > 0 {
+	if measured+len(unplaced) < len(tasks) || len(p.Older) > 0 || needed > measured || measured == 0 {
 		return max(needed, p.Spec.Count)
+	}
+	for _, index := range unplaced { // The last tasks are the ones to go, so enough of the first must be serving.
+		needed += oneIf(index < needed)
 	}
 	return needed
 }

@@ -95,6 +95,7 @@ func (l *lease) count(by int) {
 	}
 	if counts := l.shard.board.preemptible; l.preemptible {
 		n.preemptible = plus(n.preemptible, needs)
+		team.preemptible.add(l.priority, needs)
 		if counts[l.priority] += by; counts[l.priority] == 0 {
 			delete(counts, l.priority)
 		}
@@ -174,6 +175,8 @@ func (t *task) resume() {
 	}
 }
 
+const scaledDown = "its service was scaled down"
+
 // review gives notice to a task that should no longer run where it does. It decides the grace of every planned stop but a preemption.
 func (b *Board) review(l *lease) {
 	t, n, spec := l.task, l.node, &l.task.part.Spec
@@ -196,7 +199,7 @@ func (b *Board) review(l *lease) {
 	case t.part.shard.left:
 		b.giveNotice(l, "its job has left "+b.cell, grace)
 	case !t.wanted():
-		b.giveNotice(l, cmp.Or(t.part.Reason, "its service was scaled down"), grace)
+		b.giveNotice(l, cmp.Or(t.part.Reason, scaledDown), grace)
 	case t.Version != t.part.versionFor(t.index).digest:
 		b.giveNotice(l, "its service is being updated", grace)
 	case n.draining && spec.Kind == job.Service:

@@ -65,6 +65,7 @@ func (p *pass) serve(l *line) (offered bool) {
 		stuck = !l.resting
 		l.noteShortage(b.now)
 	case l.overQuota:
+		stuck = p.freeQuota(l)
 	case l.resting, l.adopted && b.adoptions < 1 && !p.isUnmet(l): // Its tasks wait for a timer.
 		keep(p.room.openTo(l.Demand, l.rerun), l.Demand, len(l.tasks))
 		l.team.keepQuota(l)
@@ -105,7 +106,7 @@ func (p *pass) place(l *line) (offered, stuck bool) {
 		c.take(l.Needs, 1)
 		b.offer(t, c.node)
 	default:
-		b.makeRoom(preemption, t.part.name(), l.ForCheckout())
+		b.makeRoom(preemption, t.part.name(), l.inAHurry())
 		b.offer(t, preemption.node)
 		p.room.measure(preemption.node)
 	}

@@ -14,14 +14,14 @@ import (
 // becomes a lease at the first check-in that finds it free. See journal/6600-preemption.md.
 
 const (
-	// checkoutGrace is the most that a task gets when it yields to checkout. That and a lost lease fit in half a minute.
-	checkoutGrace = 10 * time.Second
+	// shortGrace is the most that a task gets when it yields to one in a hurry. That and a lost lease fit in half a minute.
+	shortGrace = 10 * time.Second
 
-	// sharePatience lets other cells offer free room before a task is stopped here. Checkout has no time for that.
+	// sharePatience lets other cells offer free room before a task is stopped here. A task in a hurry has no time for that.
 	sharePatience = 1500 * time.Millisecond
 
 	// An offer that has waited for offerPatience is placed anew, since there may be free room by now.
-	offerPatience = checkoutGrace + 2*time.Second
+	offerPatience = shortGrace + 2*time.Second
 )
 
 // A plan makes room for one task on one node.
@@ -161,10 +161,13 @@ func (b *Board) leastYielding() int {
 	return least
 }
 
+// inAHurry reports whether a line's first task is checkout's, or has been lost.
+func (l *line) inAHurry() bool { return l.ForCheckout() || l.tasks[0].lost() }
+
 // preemptsFrom returns when tasks may be stopped for a line that has found no free room.
 func (b *Board) preemptsFrom(l *line) time.Duration {
 	informed := b.started + SilentAfter // Till then, free room may only be unreported.
-	if l.ForCheckout() {
+	if l.inAHurry() {
 		return informed
 	}
 	return max(informed, l.shortSince+sharePatience)
@@ -190,11 +193,8 @@ func (pl *planner) choose(l *line) *plan {
 	return chosen
 }
 
-// chooseForGuest is choose for a lost task of another cell. Only checkout's preempt, since no other's wait is bounded.
+// chooseForGuest is choose for a lost task of another cell.
 func (pl *planner) chooseForGuest(d Demand, shunned []string) *plan {
-	if !d.ForCheckout() {
-		return nil
-	}
 	s := search{lineKey{Demand: d, rerun: true}, d.urgency()}
 	plans := pl.plansFor(s)
 	for i := range plans {
@@ -253,24 +253,28 @@ func cheapest(plans []plan, s search, of *part) (chosen *plan) {
 }
 
 // makeRoom gives notice to a plan's victims, for a task that is about to be offered their node.
-func (b *Board) makeRoom(p *plan, jobName string, forCheckout bool) {
+func (b *Board) makeRoom(p *plan, jobName string, hurried bool) {
 	for _, l := range p.victims {
-		if l.offered {
-			l.task.reconcile()
-		} else {
-			b.preempt(l, "it gave way to job "+jobName, l.task.part.graceTo(forCheckout))
-		}
+		b.displace(l, jobName, hurried)
 	}
 	for _, l := range p.node.leases {
-		if l.preemptible && l.notice != "" && forCheckout {
+		if l.preemptible && l.notice != "" && hurried {
 			b.giveNotice(l, l.notice, l.task.part.graceTo(true))
 		}
 	}
 }
 
-func (p *part) graceTo(checkout bool) time.Duration {
-	if checkout {
-		return min(time.Duration(p.Spec.Grace), checkoutGrace)
+func (b *Board) displace(victim *lease, jobName string, hurried bool) {
+	if victim.offered {
+		victim.task.reconcile()
+	} else {
+		b.preempt(victim, "it gave way to job "+jobName, victim.task.part.graceTo(hurried))
+	}
+}
+
+func (p *part) graceTo(hurried bool) time.Duration {
+	if hurried {
+		return min(time.Duration(p.Spec.Grace), shortGrace)
 	}
 	return time.Duration(p.Spec.Grace)
 }

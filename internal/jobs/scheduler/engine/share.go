@@ -197,7 +197,7 @@ func (b *Board) closedToGuests() bool {
 func (b *Board) measure(d Demand) (r Room) {
 	for _, n := range b.nodes {
 		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.poolOn(n) || n.ownPool == cell.PoolBatch) {
-			r.Fits = r.Fits || covers(all, d.Needs) && n.admits(d)
+			r.Fits = r.Fits || covers(all, d.Needs) && (n.admits(d) || b.admitsOnceReturned(n, d))
 			r.Unreported = r.Unreported || n.fitness == job.Fitness{}
 			r.TrustedOnly = r.TrustedOnly || covers(all, d.Needs) && n.refusal(d) == trustedOnly
 			if covers(all, d.Needs) && n.refusal(d) == noImages {
@@ -209,6 +209,11 @@ func (b *Board) measure(d Demand) (r Room) {
 	r.Assumed = !r.Fits && r.Unreported && !r.TrustedOnly
 	r.Fits = r.Fits || r.Assumed
 	return r
+}
+
+// admitsOnceReturned reports whether a node refuses a preemptible task only because it has been lent to a closed pool.
+func (b *Board) admitsOnceReturned(n *node, d Demand) bool {
+	return n.refusal(d) == closed && !n.holdsReplicas() && slices.Contains(d.pools(), n.ownPool) && b.policy.IsOpen(n.ownPool)
 }
 
 // Routes say where a cell's tasks can go.
@@ -234,7 +239,7 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 	for _, l := range b.queue.inOrder() {
 		var kept []*task
 		for l.stuck && left[l.Demand] > 0 && len(l.tasks) > 0 && len(kept) < maxKept {
-			l.tasks[0].mustPreempt = l.ForCheckout() && left[l.Demand]-len(kept) <= preempting[l.Demand] && preempting[l.Demand] > 0
+			l.tasks[0].mustPreempt = l.inAHurry() && left[l.Demand]-len(kept) <= preempting[l.Demand] && preempting[l.Demand] > 0
 			if l.tasks[0].passToward(to, routes) {
 				left[l.Demand]--
 			} else {

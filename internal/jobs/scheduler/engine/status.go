@@ -42,6 +42,7 @@ func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
 		t.lease.describe(&s)
 	case queued:
 		s.Cell, s.Node, s.Reason = t.board().cell, "", t.waitsFor()
+		s.Added = t.Reason == scaledDown
 		if s.NoRoom = s.Reason == ""; s.NoRoom {
 			s.Reason = t.whyNoRoom(explained)
 		}

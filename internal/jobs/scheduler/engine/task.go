@@ -86,7 +86,7 @@ type task struct {
 	adopted   bool // It came with its shard from another cell, and has not run here.
 
 	passBy      time.Duration // The end of its passPatience, or zero. See remote.go.
-	mustPreempt bool          // It is checkout's, and the room that it last heard of was that of preemptible tasks.
+	mustPreempt bool          // It is in a hurry, and the room that it last heard of was that of preemptible tasks.
 }
 
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }

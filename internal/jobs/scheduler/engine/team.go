@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -17,6 +18,7 @@ import (
 // A team is what one cell knows of one. The jobs that name none are a team too, with no quota.
 type team struct {
 	used, services job.Resources // By its leases and offers, and the part that services have.
+	preemptible    byPriority    // Another part of used.
 	share          float64       // Of the cell. It changes only in a pass, since the order of the lines rests on it.
 
 	quota          job.Quota
@@ -27,6 +29,10 @@ type team struct {
 	kept    job.Resources // See Holding.
 	waits   int           // As in a Holding.
 	atQuota bool          // That line waits for more than a bid.
+
+	// The tasks that preemptible ones are to give their quota to need wanted. Shortfall is the part that other cells must free.
+	wanted    job.Resources
+	shortfall Shortfall
 }
 
 // A Holding is what one cell has of a team's quota.
@@ -38,6 +44,8 @@ type Holding struct {
 
 	// Waits is one more than the urgency of the first task that waits for quota, or zero.
 	Waits int `json:"waits,omitempty"`
+
+	Preemptible byPriority `json:"preemptible,omitempty"` // A part of Used.
 }
 
 // Claims are the most that one cell may have of each team's quota.
@@ -57,7 +65,14 @@ func HoldingsBehind(noted []Claims) map[string]Holding {
 
 // Plus sums up two cells' holdings.
 func (h Holding) Plus(other Holding) Holding {
-	return Holding{plus(h.Used, other.Used), plus(h.Services, other.Services), plus(h.Kept, other.Kept), plus(h.Claimed, other.Claimed), max(h.Waits, other.Waits)}
+	preemptible := maps.Clone(h.Preemptible)
+	for priority, used := range other.Preemptible {
+		preemptible.add(priority, used)
+	}
+	return Holding{
+		plus(h.Used, other.Used), plus(h.Services, other.Services), plus(h.Kept, other.Kept), plus(h.Claimed, other.Claimed),
+		max(h.Waits, other.Waits), preemptible,
+	}
 }
 
 func (b *Board) team(name string) *team {
@@ -102,6 +117,7 @@ func (b *Board) resetTeams() {
 	}
 	for _, t := range b.teams {
 		t.share, t.kept, t.waits, t.atQuota = shareOf(t.used, b.capacity), job.Resources{}, 0, false
+		t.wanted, t.shortfall = job.Resources{}, Shortfall{}
 	}
 	if b.HasQuotas() {
 		b.keepQuotaOfUnsent()
@@ -139,7 +155,7 @@ func (b *Board) outOfQuota(l *line) bool {
 	case !t.limited():
 		return false
 	case t.atQuota:
-	case !covers(minus(t.quota.Limit(), plus(t.services, t.elsewhere.Services)), l.Needs):
+	case !covers(minus(t.quota.Limit(), plus(t.services, t.elsewhere.Services)), l.Needs) && !covers(t.within(l), l.Needs):
 		b.waitsForQuota = true
 	case t.waits == 0 && (!covers(t.left(), l.Needs) || l.urgency()+1 < t.elsewhere.Waits):
 		t.waits, t.atQuota, b.waitsForQuota = l.urgency()+1, true, true
@@ -210,7 +226,7 @@ func (b *Board) Bid() Claims {
 // cell has got less than it bid for.
 func (b *Board) Settle(elsewhere map[string]Holding, heard bool) (contended bool) {
 	for name, t := range b.teams {
-		b.stirred = b.stirred || t.limited() && (t.elsewhere != elsewhere[name] || t.bid != job.Resources{})
+		b.stirred = b.stirred || t.limited() && (!reflect.DeepEqual(t.elsewhere, elsewhere[name]) || t.bid != job.Resources{})
 		if t.elsewhere = elsewhere[name]; heard {
 			t.allowance = greater(t.allowance, lesser(t.bid, minus(t.quota.Limit(), t.elsewhere.Claimed)))
 		}
@@ -231,7 +247,10 @@ func (b *Board) EndBid(giveBack bool) {
 
 func (t *team) holding() Holding {
 	kept := plus(t.used, t.kept)
-	return Holding{Used: t.used, Services: t.services, Kept: kept, Claimed: greater(kept, greater(t.bid, t.allowance)), Waits: t.waits}
+	return Holding{
+		Used: t.used, Services: t.services, Kept: kept, Claimed: greater(kept, greater(t.bid, t.allowance)), Waits: t.waits,
+		Preemptible: maps.Clone(t.preemptible),
+	}
 }
 
 // Holdings returns the cell's, by team.

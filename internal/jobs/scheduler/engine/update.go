@@ -220,7 +220,8 @@ func (p *part) allSettled(own []adminapi.TaskStatus) bool {
 	return !slices.ContainsFunc(tried, p.unsettled) && (len(tried) > 0 || len(own) == 0)
 }
 
-func neverHadRoom(t adminapi.TaskStatus) bool { return t.NoRoom && t.Runs == 0 }
+// neverHadRoom is true of a task that has had none since its service got it.
+func neverHadRoom(t adminapi.TaskStatus) bool { return t.NoRoom && (t.Runs == 0 || t.Added) }
 
 // A survey sorts the tasks of a service that is being updated.
 type survey struct {

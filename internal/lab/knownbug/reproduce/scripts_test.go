@@ -60,11 +60,6 @@ var scripts = []script{
 
 	// Jobs.
 	{command: "tasks-10-schedule-stops-while-another-cell-is-down.py", bug: knownbug.Bug{ID: "tasks-10", Symptom: verdict, Soak: true}},
-	{command: "user-3-checkout-waits-for-its-teams-preemptible-tasks.py", bug: knownbug.Bug{ID: "user-3", Symptom: verdict, Soak: true}},
-	{command: "tasks-9-service-that-outgrew-its-room-never-shrinks.py", bug: knownbug.Bug{ID: "tasks-9", Symptom: verdict, Soak: true}},
-	{command: "known-62-lost-task-waits-for-a-preemptible-tasks-grace.py", bug: knownbug.Bug{ID: "known-62", Symptom: verdict, Soak: true}},
 	{command: "shop-13-new-cell-takes-services-out-of-a-region.py", bug: knownbug.Bug{ID: "shop-13", Symptom: verdict, Soak: true}},
-	{command: "tasks-14-one-jobs-secret-file-makes-nodes-unfit.py", bug: knownbug.Bug{ID: "tasks-14", Symptom: verdict, Soak: true}},
-	{command: "tasks-20-preemptible-job-never-fits-during-a-loan.py", bug: knownbug.Bug{ID: "tasks-20", Symptom: verdict, Soak: true}},
 	{command: "grants-2-a-failed-cells-brief-return-stops-all-submissions.sh", bug: knownbug.Bug{ID: "grants-2", Symptom: verdict, Soak: true}},
 }
