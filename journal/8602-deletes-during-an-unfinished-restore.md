@@ -1,6 +1,6 @@
 # Deletes during an unfinished restore
 
-shown-6 is still open. A client deletes a key that an interrupted restore has loaded, and the next run loads it again. A range knows of deletes only in its leader's memory, and only as a bound.
+shown-6 has [since been fixed](9200-no-deletes-while-a-restore-loads.md). A client deletes a key that an interrupted restore has loaded, and the next run loads it again. A range knows of deletes only in its leader's memory, and only as a bound.
 None of these was built. They were ruled out, or left for want of time to test them.
 
 | Design | Trouble |

@@ -250,6 +250,67 @@ func TestAResumedRestoreCountsTheKeysThatClientsWroteMeanwhile(t *testing.T) {
 	sh.ok("get", "a").has(`{"value": "new"}`)
 }
 
+// slowToEnd lets something happen just before a restore's last call.
+type slowToEnd struct {
+	backup.Fleet
+	happen func()
+}
+
+func (f slowToEnd) Call(ctx context.Context, method string, request, reply any) error {
+	if method == backup.MethodEndRestore.Name {
+		f.happen()
+	}
+	return f.Fleet.Call(ctx, method, request, reply)
+}
+
+func TestNoRunOfARestoreBringsBackADeletedKey(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ name, cells, spans string }{{"alone", "1", ""}, {"own spans", "2", "own"}, {"shared", "2", "shared"}} {
+		t.Run(c.name, func(t *testing.T) {
+			sh, dir := smallFleet(t, "--cells="+c.cells), t.TempDir()
+			create := func(table string) {
+				if c.spans == "" {
+					sh.insist("table", "create", table)
+				} else {
+					sh.insist("table", "create", table, "--spans="+c.spans)
+				}
+			}
+			create("coupons")
+			sh.insist("put", "a", "unspent", "--table=coupons")
+			sh.ok("backup", "create", dir)
+			sh.ok("delete", "a", "--table=coupons")
+			create("neighbor")
+			refusesRemovals := func() {
+				t.Helper()
+				sh.run("delete", "a", "--table=coupons").fails(3, "forbidden")
+				sh.run("put", "a", "spent", "--ttl=1s", "--table=coupons").fails(3, "forbidden")
+				sh.insist("delete", "a", "--table=neighbor")
+			}
+
+			sh.interruptRestore(dir, eval.Find)
+			refusesRemovals()
+			if c.spans != "" {
+				sh.ok("cell", "drain", "east-1")
+				refusesRemovals()
+			}
+			sh.ok("backup", "abandon")
+			sh.insist("delete", "a", "--table=coupons").has(`{"found": true}`)
+
+			// The first run is overtaken between its load and its end, when a client has spent the coupon.
+			spend := sync.OnceFunc(func() {
+				sh.ok("delete", "a", "--table=coupons").has(`{"found": true}`)
+				sh.ok("backup", "restore", dir).has(`{"resumed": true}`)
+			})
+			first, err := backup.Plan(t.Context(), slowToEnd{sh.tapped(func(*eval.Step) {}), spend}, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+			sh.must(err)
+			if err := first.Run(t.Context()); codeOf(err) != "restore_overtaken" {
+				t.Errorf("the first run ended in %v", err)
+			}
+			sh.ok("put", "a", "new", "--if-absent", "--table=coupons")
+		})
+	}
+}
+
 func TestAResumedRestoreDisownsTheIDsThatItsFirstRunDidNotReach(t *testing.T) {
 	t.Parallel()
 	for _, cells := range []string{"--cells=1", "--cells=2"} {

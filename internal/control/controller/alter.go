@@ -78,6 +78,34 @@ func (c *Core) OvertakeRuns(_ time.Time, least uint64) (*cell.Delta, error) {
 	return d, nil
 }
 
+// Fills names tables of which a run of a restore begins a kv.Fill. If it names none, every fill ends.
+type Fills struct {
+	Run    uint64   `json:"run"`
+	Tables []string `json:"tables,omitempty"`
+}
+
+// SetFills changes nothing if the run has been overtaken. A fill goes by the clock, so that it rises even if the map has gone back.
+func (c *Core) SetFills(now time.Time, req Fills) (d *cell.Delta, _ error) {
+	if req.Run < c.m.Ledger.LeastRestoreRun {
+		return nil, nil
+	}
+	for _, table := range c.m.Tables {
+		switch underWay := table.Fill.UnderWay(); {
+		case underWay && len(req.Tables) == 0:
+			table.Fill++
+		case !underWay && !table.Copy && slices.Contains(req.Tables, table.Name):
+			table.Fill = max(table.Fill, kv.Fill(max(0, now.Unix()))) | 1
+		default:
+			continue
+		}
+		if d == nil {
+			d = c.m.Next()
+		}
+		d.PutTable(table)
+	}
+	return d, nil
+}
+
 // DropTable abandons a table's ranges, as a fleet's cell does with a copy. The name stays taken until FreeTableName.
 func (c *Core) DropTable(_ time.Time, drop Drop) (*cell.Delta, error) {
 	table, known := c.m.TableByID(drop.Table)

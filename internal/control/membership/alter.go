@@ -35,6 +35,15 @@ func (m *Member) OvertakeRuns(ctx context.Context, least uint64) error {
 	return m.askForChange(ctx, "overtake-runs", least)
 }
 
+// SetFills begins some tables' fills, or with no tables ends all. See controller.Core.SetFills.
+func (m *Member) SetFills(ctx context.Context, run uint64, tables []string) error {
+	err := m.askForChange(ctx, "set-fills", controller.Fills{Run: run, Tables: tables})
+	if err == nil {
+		m.refreshEveryNode(ctx)
+	}
+	return err
+}
+
 // dropTable frees the table's name once the nodes that have not heard of the drop are too few to serve any range.
 func (m *Member) dropTable(ctx context.Context, req adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error) {
 	var drop controller.Drop

@@ -72,6 +72,7 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 		adminapi.MethodDropTable.Name:  change(m, core.DropTable),
 		"begin-restore":                change(m, core.BeginRestore),
 		"overtake-runs":                change(m, core.OvertakeRuns),
+		"set-fills":                    change(m, core.SetFills),
 		"free-table-name":              change(m, core.FreeTableName),
 	}
 }

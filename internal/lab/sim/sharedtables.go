@@ -5,7 +5,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
 
 // resolveAlias does for a shared table what a client and its session do. The shopper names a copy by the alias that its own
@@ -30,8 +29,8 @@ func resolveAlias(shared fleet.SharedTable, cmd *kv.Command, at *process) (resto
 	if !found {
 		return nil, false
 	}
-	cmd.Table, cmd.PurgesKnown, cmd.Ops = groupCopy, table.Purges, slices.Clone(cmd.Ops)
-	return sharedtable.Rewrite(cmd, table.Owner()), true
+	cmd.Ops = slices.Clone(cmd.Ops)
+	return table.Rewrite(cmd, groupCopy), true
 }
 
 // What happens only in a fleet with shared tables.

@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // A NodeID names a node within its cell. A node that loses its disk keeps its
@@ -99,7 +100,8 @@ type Table struct {
 
 	Resized bool `json:"resized,omitempty"` // Some ranges may not have that many: Replicas was altered.
 
-	Feed changefeed.Settings `json:"feed,omitzero"` // Only in a cell that stands alone.
+	Feed changefeed.Settings `json:"feed,omitzero"`  // Only in a cell that stands alone.
+	Fill kv.Fill             `json:"fill,omitempty"` // Likewise.
 
 	// These are as in a fleet.Table, for an inventory of a cell that stands alone.
 	Shards        int                `json:"shards,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/sharedtable"
 )
 
@@ -33,6 +34,8 @@ type SharedTable struct {
 	// Incarnation is a part of the table's stored keys. It is what Drops was when the table was created, or zero if that was
 	// before protocol 15.
 	Incarnation uint32 `json:"incarnation,omitempty"`
+
+	FilledBy uint64 `json:"filled_by,omitempty"` // See Restores.Fill.
 }
 
 // Owner returns what a node needs to store the table's keys and request IDs.
@@ -107,6 +110,14 @@ func (m *Map) StoredIn(name string) (Table, bool) {
 type Resolved struct {
 	SharedTable
 	Purges uint32 // Of its group.
+
+	Fill, GroupFill kv.Fill
+}
+
+// Rewrite makes a client's command into one for a copy of the table's group. See sharedtable.Rewrite for restore.
+func (t Resolved) Rewrite(cmd *kv.Command, groupCopy keyspace.TableID) (restore func(kv.Result) kv.Result) {
+	cmd.Table, cmd.PurgesKnown, cmd.SharedFill, cmd.GroupFill = groupCopy, t.Purges, t.Fill, t.GroupFill
+	return sharedtable.Rewrite(cmd, t.Owner())
 }
 
 // Aliases tell one cell's nodes what clients mean by an alias. Nil Aliases know of none.
@@ -128,7 +139,7 @@ func (m *Map) Aliases(cell string) *Aliases {
 			t.Group = ""
 		}
 		group, _ := m.Table(t.Group)
-		a.tables[t.Number] = Resolved{t, group.Purge.Number}
+		a.tables[t.Number] = Resolved{t, group.Purge.Number, m.Restores.Fill(t.FilledBy), m.Restores.Fill(group.FilledBy)}
 	}
 	for _, s := range m.Spans {
 		if s.Home.Cell == cell || s.Standby != nil && s.Standby.Cell == cell || s.Incoming != nil && s.Incoming.Cell == cell {

@@ -171,6 +171,8 @@ type Command struct {
 	PurgesKnown uint32 // With SharedTable: how many of its group's the node knows of. See sharedtable.Purge.
 
 	SharedIncarnation uint32 // With SharedTable. See sharedtable.StoredName.
+
+	SharedFill, GroupFill Fill // With SharedTable: its own and its group's, as the node knows them.
 }
 
 // Internal returns a Control or Call command, which names a position outright.

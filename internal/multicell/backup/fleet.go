@@ -33,6 +33,8 @@ var (
 	MethodClaim          = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
 	MethodTakeClaim      = adminapi.Declare[Claim, adminapi.None]("restore-take", adminapi.NeedAdmin).Internal()  // The first, for whoever means to abandon it.
 	MethodBeginLoading   = adminapi.Declare[Claim, adminapi.None]("restore-load", adminapi.NeedAdmin).Internal()
+	MethodBeginFills     = adminapi.Declare[FillRequest, adminapi.None]("restore-fill", adminapi.NeedAdmin).Internal()
+	MethodEndFills       = adminapi.Declare[Claim, adminapi.None]("restore-loaded", adminapi.NeedAdmin).Internal()
 	MethodEndRestore     = adminapi.Declare[Claim, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 	MethodAbandonRestore = adminapi.Declare[Claim, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
 

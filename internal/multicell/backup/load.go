@@ -54,14 +54,6 @@ type loading struct {
 // A home also loses rows if an operator trusts a disk that was behind, or puts disks back. That does not show in the
 // layout, so a sample of each file's rows is read back as well.
 func (r *Restore) loadAll(ctx context.Context) error {
-	layout, err := call(ctx, r.fleet, MethodLayout, nil)
-	if err != nil {
-		return err
-	}
-	r.layout = layout
-	if r.destinations, err = r.destinationsIn(layout); err != nil {
-		return err
-	}
 	if err := r.disownIDsOnce(ctx); err != nil {
 		return err
 	}
@@ -164,7 +156,7 @@ func (r *Restore) load(ctx context.Context, f *loading, table string, rows []eva
 	for len(rows) > 0 {
 		var encoded []byte
 		held := f.fences[table]
-		p, reply, err := r.fencedStep(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, &held, func() []byte {
+		p, reply, err := r.fencedStep(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, NeedsFill: r.claim.Run != 0}, &held, func() []byte {
 			encoded = nil
 			for _, row := range rows {
 				if encoded = eval.AppendBackedUp(encoded, row); row.Position > held.Last {

@@ -87,6 +87,7 @@ func (d *draft) altered(old fleet.Table, change adminapi.TableChange) (fleet.Tab
 	next := d.tableOfSpec(spec)
 	next.Regions = slices.Compact(slices.Sorted(slices.Values(next.Regions)))
 	next.Feed, next.Revision, next.Incarnation = spec.FeedAfter(old.Feed, d.wall), old.Revision, old.Incarnation
+	next.FilledBy = old.FilledBy
 	if old.Name != change.Name && !samePolicy(old, next) {
 		return old, adminapi.Errorf(adminapi.Refused, "shared_table", "table %s shares its policy with the other tables of %s", change.Name, old.Name).
 			Advise("Create a table with the policy that you want, and copy the rows with `cellstone export` and `cellstone import`.")

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -10,12 +12,14 @@ import (
 const (
 	MethodRestores     = "restores"      // It takes nothing.
 	MethodBeginLoading = "begin-loading" // It takes a fleet.Restores, and does nothing unless that one is under way.
+	MethodBeginFills   = "begin-fills"   // It takes Fills, and does nothing unless that run has the claim.
+	MethodEndFills     = "end-fills"     // Likewise, but it takes a fleet.Restores.
 	MethodBeginRestore = "begin-restore" // It takes a fleet.Restores, and does nothing unless so many have ended, and no other or later run is under way.
 	MethodEndRestore   = "end-restore"   // It takes a backup's ID, and does nothing unless that one is under way.
 	MethodEndRun       = "end-run"       // The same, but it takes a fleet.Restores, and does nothing if a later run has begun.
 )
 
-// RestoreTimeout is how long the last three may take.
+// RestoreTimeout is how long all but the first two may take.
 const RestoreTimeout = actor.Timeout + witnessPatience
 
 // restores does not let a new or restored directory deny a restore before the cells have had their say.
@@ -50,6 +54,44 @@ func (d *draft) beginLoading(req fleet.Restores) (fleet.Restores, error) {
 		return held, err
 	}
 	d.Map.Restores.Loading, d.changed = true, true
+	return d.Map.Restores, nil
+}
+
+// Fills names the tables that a run of a restore is going to load. See kv.Fill.
+type Fills struct {
+	Run    uint64   `json:"run"`
+	Tables []string `json:"tables"`
+}
+
+func (d *draft) beginFills(req Fills) (fleet.Restores, error) {
+	held, err := d.restores(struct{}{})
+	if err != nil || req.Run == 0 || !held.Allows(req.Run) {
+		return held, err
+	}
+	var revised fleet.Map
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(req.Tables))) {
+		if table, found := d.Map.Table(name); found && table.FilledBy != held.Present() {
+			table.FilledBy, table.Revision = held.Present(), (table.Revision + 1).In(d.Map.Era)
+			revised.Tables = append(revised.Tables, table)
+		} else if table, found := d.Map.SharedTable(name); found && table.FilledBy != held.Present() {
+			table.FilledBy, table.Revision = held.Present(), (table.Revision + 1).In(d.Map.Era)
+			revised.SharedTables = append(revised.SharedTables, table)
+		}
+	}
+	if len(revised.Tables)+len(revised.SharedTables) > 0 {
+		d.Map = d.Map.Merge(&revised)
+		d.tell("the restore of backup "+held.Backup+" has closed tables to deletes", fleet.Span{})
+	}
+	return held, nil
+}
+
+func (d *draft) endFills(req fleet.Restores) (fleet.Restores, error) {
+	held, err := d.restores(struct{}{})
+	if err != nil || req.Run == 0 || !held.Allows(req.Run) || held.Loaded {
+		return held, err
+	}
+	d.Map.Restores.Loaded = true
+	d.tell("the restore of backup "+held.Backup+" has stored every key", fleet.Span{})
 	return d.Map.Restores, nil
 }
 

@@ -35,6 +35,8 @@ func (d *Server) backupRoutes() []adminapi.Route {
 		backup.MethodBeginRestore.Serve(d.beginRestore),
 		backup.MethodTakeClaim.Serve(d.beginRestore),
 		backup.MethodBeginLoading.Serve(d.beginLoading),
+		backup.MethodBeginFills.Serve(d.beginFills),
+		backup.MethodEndFills.Serve(d.endFills),
 		backup.MethodClaim.Serve(func(ctx context.Context, _ adminapi.None) (backup.Claim, error) { return d.readRestores(ctx) }),
 		backup.MethodEndRestore.Serve(d.endRestore),
 	}

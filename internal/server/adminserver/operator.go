@@ -40,6 +40,7 @@ type Cell interface {
 	DropTable(_ context.Context, _ adminapi.DropRequest, checkNotRestoring func() error) (adminapi.None, error)
 	FenceDrops(context.Context) error
 	OvertakeRuns(_ context.Context, least uint64) error
+	SetFills(_ context.Context, run uint64, tables []string) error
 }
 
 // Config says where a Server is, and how it reaches the rest of the fleet.

@@ -3,7 +3,6 @@ package clientconn
 import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
@@ -18,8 +17,7 @@ func (s *session) resolveAlias(cmd *kv.Command) (restore func(kv.Result) kv.Resu
 	if !found {
 		return nil, false
 	}
-	cmd.Table, cmd.PurgesKnown = groupCopy, table.Purges
-	return sharedtable.Rewrite(cmd, table.Owner()), true
+	return table.Rewrite(cmd, groupCopy), true
 }
 
 // A restoringCaller gives a shared table's client the keys that it knows.

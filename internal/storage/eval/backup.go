@@ -34,6 +34,8 @@ type Step struct {
 	Now kv.Timestamp `json:",omitempty"`
 
 	Fence Fence `json:",omitzero"` // Load needs one. Disown and Forget obey one if they have it.
+
+	NeedsFill bool `json:",omitempty"` // Load is taken only while the range refuses deletes. See kv.Fill.
 }
 
 // A Fence is a moment in a range's log. A Load stores no key that may have been deleted since its fence, so however late it
@@ -100,6 +102,7 @@ type Report struct {
 
 	NewestID kv.Timestamp `json:",omitempty"` // Await: no dated ID that the range has applied is later.
 
+	Filling   bool   `json:",omitempty"` // Confirm: the range refuses deletes.
 	HasRows   bool   `json:",omitempty"` // Look.
 	OwnIDs    bool   `json:",omitempty"` // Read: the range may have some.
 	HasIDs    bool   `json:",omitempty"` // Disown: the range may have records.
@@ -179,7 +182,7 @@ func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte,
 	case s.Verb == Await:
 		report.Verdict, report.NewestID = e.passedCut(s), e.newestID()
 	case s.Verb == Confirm:
-		if !e.Copied(min(s.At, meta.Span.Backlog.Last)) {
+		if report.Filling = e.isBeingFilled(); !e.Copied(min(s.At, meta.Span.Backlog.Last)) {
 			report.Verdict = Lagging
 		}
 	case s.Verb == Read && s.OwnIDs:
@@ -199,6 +202,8 @@ func (e backupServer) takeStep(s Step, in []byte, full bool) (_ any, out []byte,
 	case s.Verb == Forget:
 		e.forgetIDs(s.At, bounds.First)
 		e.voidFences()
+	case s.Verb == Load && s.NeedsFill && e.isWithin(s.Fence, bounds.First) && !e.isBeingFilled():
+		report.Verdict = NotHome
 	case s.Verb == Load:
 		err = e.load(rows, s, bounds, &report)
 	default:

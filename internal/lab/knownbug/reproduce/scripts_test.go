@@ -19,7 +19,6 @@ var scripts = []script{
 	{command: "page-2-console-calls-healthy-cells-out-of-reach.py", bug: knownbug.Bug{ID: "page-2", Symptom: verdict, Soak: true}},
 
 	// Backups.
-	{command: "shown-6-resumed-restore-brings-back-deleted-keys.py", bug: knownbug.Bug{ID: "shown-6", Symptom: verdict, Soak: true}},
 
 	// Security.
 	{command: "known-50-revoked-admin-token-revives.py", bug: knownbug.Bug{ID: "known-50", Symptom: verdict, Soak: true}},
