@@ -10,5 +10,5 @@
 | The loss of the last increment did not show. | A late write put an earlier number in `latest`. | Each increment also leaves a mark with a name of its own. | `TestTheLossOfAnIncrementShowsThoughAnEarlierOneWroteLast` |
 | After one bit of the first backup was flipped, increments exited 0 and could not be restored. | They compared only sizes. | Each reads 256 MiB of what it builds on, in turn, and copies in full if that is damaged. | `TestABackupBuildsOnNoFileThatIsMissingOrDamaged`, `TestIncrementsReadAllOfALargeBackupInTurn` |
 
-The last fix is whole only for a chain of up to 256 MiB, and the rest is open as review-8615. In one of 25 GiB, up to 100 increments can pass before the damage is read. Nothing but a read shows a flipped bit,
+The last fix is whole only for a chain of up to 256 MiB, and the rest was open as review-8615 [until later](9202-increments-built-on-damage-and-on-other-fleets.md). In one of 25 GiB, up to 100 increments can pass before the damage is read. Nothing but a read shows a flipped bit,
 and to read it all each time would move as many bytes as a full backup. `backup verify` does that when it is asked.

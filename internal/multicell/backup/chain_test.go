@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
@@ -66,9 +65,20 @@ func TestAChainBelongsToOneFleet(t *testing.T) {
 
 func TestAChainThatNamesNoFleetIsTakenOnlyOnEvidence(t *testing.T) {
 	dir := Folder(t.TempDir())
-	for i, id := range []string{"", "spare", "shop"} { // With no feed, neither may shut the other out.
-		must(t, addTo(t.Context(), dir, fleetWithRows(id, 1+i)))
+	spare := func(rows int) namedFleet {
+		f := fleetWithRows("spare", rows)
+		f.version = 1
+		return f
 	}
+	must(t, addTo(t.Context(), dir, fleetWithRows("", 1)))
+	if err := addTo(t.Context(), dir, spare(2)); !hasCode(err, CodeOtherFleet) {
+		t.Errorf("a fleet with other versions of the same keys got %v", err)
+	}
+	must(t, addTo(t.Context(), dir, fleetWithRows("shop", 3)))
+	if m, err := Verify(t.Context(), dir, quiet); err != nil || m.Fleet != "shop" {
+		t.Errorf("the owner's backup is %+v, with the error %v", m, err)
+	}
+
 	next := nextLink{root: dir, earlier: chain{{Feeds: []Feed{{Table: "orders"}}}}}
 	for i, c := range []struct {
 		feeds *follower
@@ -79,7 +89,7 @@ func TestAChainThatNamesNoFleetIsTakenOnlyOnEvidence(t *testing.T) {
 		{&follower{gaps: map[string]error{"orders": changefeed.ErrOtherFeed}}, false},
 		{&follower{}, false},
 	} {
-		if err := next.checkOwner(&Manifest{Fleet: "shop"}, c.feeds, quiet.Notice); hasCode(err, CodeOtherFleet) == c.ours {
+		if err := next.checkOwner(t.Context(), &Manifest{Fleet: "shop"}, c.feeds); hasCode(err, CodeOtherFleet) == c.ours {
 			t.Errorf("case %d gave %v", i, err)
 		}
 	}
@@ -129,11 +139,8 @@ func TestABackupBuildsOnNoFileThatIsMissingOrDamaged(t *testing.T) {
 
 // Many small files stand for a few large ones.
 func TestTheNextBackupFindsDamageAnywhereInALargeOne(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-8615", Symptom: `did not find the damage`}) {
-		return
-	}
 	dir, f, o, found := Folder(t.TempDir()), fleetWithRows("shop", 1), quiet, false
-	for i := range scrubSize / leastScrubbed {
+	for i := range (256 << 20) / leastScrubbed {
 		f.tables = append(f.tables, fmt.Sprint("t", i))
 	}
 	must(t, addTo(t.Context(), dir, f))
@@ -146,12 +153,14 @@ func TestTheNextBackupFindsDamageAnywhereInALargeOne(t *testing.T) {
 }
 
 func TestIncrementsReadAllOfALargeBackupInTurn(t *testing.T) {
+	o := quiet
+	o.Reread = 1
 	for i := range 2 {
 		dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
 		must(t, flipABit(filepath.Join(dir, fileName(i))))
 		c, err := loadChain(t.Context(), Folder(dir))
 		must(t, err)
-		if a, b := c.scrub(t.Context(), 7, 1), c.scrub(t.Context(), 8, 1); hasCode(a, CodeDamaged) == hasCode(b, CodeDamaged) {
+		if a, b := c.scrub(t.Context(), 7, o), c.scrub(t.Context(), 8, o); hasCode(a, CodeDamaged) == hasCode(b, CodeDamaged) {
 			t.Errorf("two turns gave %v and %v", a, b)
 		}
 	}

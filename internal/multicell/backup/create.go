@@ -58,7 +58,7 @@ func fill(ctx context.Context, next *nextLink, m *Manifest, feeds *follower, o O
 		m.Previous = &Link{Number: previous.number, ID: previous.ID}
 		err := next.earlier.checkRestorable(ctx, previous.Tables)
 		if err == nil {
-			err = next.earlier.scrub(ctx, next.number, scrubSize)
+			err = next.earlier.scrub(ctx, next.number, o)
 		}
 		switch {
 		case err == nil:
@@ -72,7 +72,7 @@ func fill(ctx context.Context, next *nextLink, m *Manifest, feeds *follower, o O
 	if err := create(ctx, feeds.fleet, m, feeds, o); err != nil {
 		return err
 	}
-	if err := next.checkOwner(m, feeds, o.Notice); err != nil {
+	if err := next.checkOwner(ctx, m, feeds); err != nil {
 		return err
 	}
 	if previous != nil && (m.Cut <= previous.Cut || !m.Time().After(previous.Time())) {

@@ -70,25 +70,6 @@ func (n *nextLink) findEarlier(ctx context.Context, fleet string) (err error) {
 	return nil
 }
 
-func errOtherFleet(format string, root Store) error {
-	return adminapi.Errorf(adminapi.Refused, CodeOtherFleet, format, root).Advise("Give each fleet a path of its own, also one that was restored from this path.")
-}
-
-// checkOwner is for a chain or a node of a70e083e, which names no fleet. A feed that knows the chain's cursor then shows whose
-// it is. A chain with no feed cannot be told from another fleet's, so the backup leaves it without an owner.
-func (n *nextLink) checkOwner(m *Manifest, feeds *follower, notice func(string)) error {
-	named := func(link *Manifest) bool { return link.Fleet != "" && link.Fleet == m.Fleet }
-	switch previous := n.previous(); {
-	case previous == nil || slices.ContainsFunc(n.earlier, named) || feeds.knewACursor():
-	case len(previous.Feeds) > 0:
-		return errOtherFleet("the backups in %s seem to be of another fleet, since no feed of this one knows where they ended", n.root)
-	default:
-		m.Fleet = ""
-		notice("An earlier release has had a part in the backups there, so another fleet's would not be refused. A new path has that check once the nodes are upgraded.")
-	}
-	return nil
-}
-
 // catchUp reads the chain again if one of some numbers has been finished since it was read.
 func (n *nextLink) catchUp(ctx context.Context, fleet string, highestFirst []int) error {
 	for _, number := range highestFirst {

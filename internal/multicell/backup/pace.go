@@ -20,7 +20,8 @@ type Options struct {
 
 	Rate bytesize.Size // Zero for DefaultRate.
 
-	Incremental bool // See Create.
+	Incremental bool          // See Create.
+	Reread      bytesize.Size // How much an increment reads of the backups that it builds on, or zero for all.
 
 	// Table or Inventory, if one is set, is all that is restored. As, if set too, is its new name.
 	Table, Inventory, As string

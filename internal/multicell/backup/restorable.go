@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"maps"
 	"path"
@@ -90,27 +91,28 @@ func checkFiles(ctx context.Context, store Store, needed []neededFile) error {
 	return nil
 }
 
-// An increment reads about so much of what it builds on. To read terabytes would cost as much as a full backup.
-const (
-	scrubSize     = 256 << 20
-	leastScrubbed = 256 << 10 // What a file counts for, however small it is.
-)
+// leastScrubbed is what a file counts for, however small it is.
+const leastScrubbed = 256 << 10
 
-// scrub checks the contents of the files that the last backup needs. If they have more than some size, it checks one share of
-// them, and the next share in the next turn.
-func (c chain) scrub(ctx context.Context, turn int, size int64) error {
+// scrub checks the contents of the files that the last backup needs, since nothing but a read shows damage. If they have more than
+// o.Reread, it checks one share of them, and the next share in the next turn.
+func (c chain) scrub(ctx context.Context, turn int, o Options) error {
 	needed, err := c.filesOf(c[len(c)-1].Tables)
 	if err != nil {
 		return err
 	}
 	shares, offset := [][]neededFile{nil}, int64(0)
 	for _, f := range slices.Concat(needed...) {
-		if offset >= size {
+		if f.size == 0 {
+			continue
+		}
+		if o.Reread > 0 && offset >= int64(o.Reread) {
 			shares, offset = append(shares, nil), 0
 		}
-		if f.size > 0 {
-			shares[len(shares)-1], offset = append(shares[len(shares)-1], f), offset+max(f.size, leastScrubbed)
-		}
+		shares[len(shares)-1], offset = append(shares[len(shares)-1], f), offset+max(f.size, leastScrubbed)
+	}
+	if len(shares) > 1 {
+		o.Notice(fmt.Sprintf("This reads only one part in %d of the backups that it builds on, so it would not notice damage to the rest.", len(shares)))
 	}
 	share := shares[turn%len(shares)]
 	return each(ctx, len(share), listsAtOnce, func(ctx context.Context, i int) error { return share[i].checkSum(ctx) })

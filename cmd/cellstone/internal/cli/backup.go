@@ -48,6 +48,7 @@ unless it is Amazon's. The nodes upload in parallel, so they must reach it too.`
 	}
 	options := a.backupOptions(cmd)
 	cmd.Flags().BoolVar(&options.Incremental, "incremental", false, "add the changes since the last backup in that place")
+	cmd.Flags().Var(&options.Reread, "reread", "with --incremental, check only so much of the earlier backups for damage, and the next part next time (default all)")
 	store := storeArgument(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return cannot("back up into "+args[0], a.throughAnyNode(cmd.Context(), func(ctx context.Context, fleet backup.Fleet) error {
