@@ -44,7 +44,9 @@ func (c Customer) Hold(ctx context.Context, id string, lines []Line, holdFor tim
 	if err := c.checkOwns(id); err != nil {
 		return Cart{}, err
 	}
-	return c.inventory.Hold(ctx, id, lines, holdFor)
+	return c.inventory.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
+		return d.state.protocol.ForCustomer(c.name).Hold(d, id, plainLines(lines), holdFor)
+	})
 }
 
 // Cart is [Inventory.Cart] for a cart of the customer's.
@@ -52,7 +54,9 @@ func (c Customer) Cart(ctx context.Context, id string) (Cart, error) {
 	if err := c.checkOwns(id); err != nil {
 		return Cart{}, err
 	}
-	return c.inventory.Cart(ctx, id)
+	return c.inventory.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
+		return d.state.protocol.ForCustomer(c.name).Cart(d, id)
+	})
 }
 
 // Place is [Inventory.Place] with operations on the customer's keys, which take effect once, with the order.
@@ -61,7 +65,7 @@ func (c Customer) Place(ctx context.Context, id string, lines []Line, order []by
 	if err != nil {
 		return Cart{}, err
 	}
-	return c.inventory.place(ctx, id, lines, order, keys, opts)
+	return c.inventory.place(ctx, c.name, id, lines, order, keys, opts)
 }
 
 // Cancel is [Inventory.Cancel] with operations on the customer's keys. They take effect only if it cancels an order, so they can
@@ -71,7 +75,7 @@ func (c Customer) Cancel(ctx context.Context, id string, ops []Op, opts ...Optio
 	if err != nil {
 		return Cart{}, err
 	}
-	return c.inventory.cancel(ctx, id, keys, opts)
+	return c.inventory.cancel(ctx, c.name, id, keys, opts)
 }
 
 // Get reads one of the keys that the customer has in a cell. A cart's id begins with its cell and a slash.
@@ -94,8 +98,11 @@ func (c Customer) Get(ctx context.Context, cell, key string) (Item, error) {
 var errNoCustomer = errors.New("keys belong to a customer, so name one")
 
 func (c Customer) checkOwns(text string) error {
+	if c.name == nil {
+		return nil
+	}
 	id, err := inventory.ParseCartID(text)
-	if err == nil && c.name != nil {
+	if err == nil {
 		err = id.CheckOwner(*c.name)
 	}
 	if err != nil {

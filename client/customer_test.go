@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 )
 
 func TestACustomersKeysCommitWithTheOrder(t *testing.T) {
@@ -100,5 +101,47 @@ func TestACartAnswersOnlyItsOwnCustomerAndTheShop(t *testing.T) {
 		t.Fatal(err)
 	}
 	refused(ann.Hold(ctx, nobodys, mug, time.Hour))
+	s.wantStock("mug", 10)
+}
+
+// sharedCartID returns a new id, and two names that it fits.
+func (s testShop) sharedCartID() (id, owner, other string) {
+	base, err := inventory.ParseCartID(s.newID())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	for names, n := map[uint64]int{}, 0; ; n++ {
+		id := base.For(strconv.Itoa(n))
+		if earlier, found := names[id.Random]; found {
+			return id.String(), strconv.Itoa(earlier), strconv.Itoa(n)
+		}
+		names[id.Random] = n
+	}
+}
+
+func TestANameThatFitsAnothersCartIDCannotUseTheCart(t *testing.T) {
+	s, ctx := newShop(t, map[string]int64{"mug": 10}), t.Context()
+	id, owner, other := s.sharedCartID()
+	ann, eve, mug := s.Customer(owner), s.Customer(other), []client.Line{{Item: "mug", Quantity: 1}}
+	refused := s.wantError(client.ErrInvalid, "wrong_customer")
+	for _, step := range []func() (client.Cart, error){
+		func() (client.Cart, error) { return ann.Hold(ctx, id, mug, time.Hour) },
+		func() (client.Cart, error) { return s.Hold(ctx, id, mug, 2*time.Hour) },
+		func() (client.Cart, error) { return ann.Place(ctx, id, mug, []byte("address"), nil) },
+		func() (client.Cart, error) { return s.Cancel(ctx, id) },
+	} {
+		if cart, err := step(); err != nil || cart.Duplicate {
+			t.Fatalf("got %+v, %v", cart, err)
+		}
+		refused(eve.Cart(ctx, id))
+		refused(eve.Hold(ctx, id, mug, time.Hour))
+		refused(eve.Place(ctx, id, mug, nil, nil))
+		refused(eve.Cancel(ctx, id, nil))
+		for customer, want := range map[client.Customer]int{ann: 1, eve: 0} {
+			if page, err := customer.ListCarts(ctx, client.CartFilter{}, "", 10); err != nil || len(page.Carts) != want {
+				t.Errorf("a listing has %d carts, and not %d; error %v", len(page.Carts), want, err)
+			}
+		}
+	}
 	s.wantStock("mug", 10)
 }

@@ -115,24 +115,22 @@ func (inv *Inventory) newCartID(ctx context.Context, customer *string, opts []Op
 // Hold takes the units of some lines for a time, so that Place needs no other cell. For a cart that is held already, it
 // replaces the lines and renews the hold. If it fails, the earlier hold stands.
 func (inv *Inventory) Hold(ctx context.Context, id string, lines []Line, holdFor time.Duration) (Cart, error) {
-	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Hold(d, id, plainLines(lines), holdFor)
-	})
+	return inv.CustomerOrShop(nil).Hold(ctx, id, lines, holdFor)
 }
 
 // Place makes a cart an order, and stores the shop's own text with it. With no lines it takes those that are held.
 // It takes [WaitRemote]. In a durable inventory it needs the lines, and always waits.
 func (inv *Inventory) Place(ctx context.Context, id string, lines []Line, order []byte, opts ...Option) (Cart, error) {
-	return inv.place(ctx, id, lines, order, nil, opts)
+	return inv.place(ctx, nil, id, lines, order, nil, opts)
 }
 
-func (inv *Inventory) place(ctx context.Context, id string, lines []Line, order []byte, keys []inventory.KeyOp, opts []Option) (Cart, error) {
+func (inv *Inventory) place(ctx context.Context, customer *string, id string, lines []Line, order []byte, keys []inventory.KeyOp, opts []Option) (Cart, error) {
 	wait, err := onlyOption(opts, optionWaitRemote, "Place takes only the option WaitRemote; the cart's id makes it safe to repeat")
 	if err != nil {
 		return Cart{}, err
 	}
 	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Place(d, id, plainLines(lines), order, wait == WaitRemote(), keys...)
+		return d.state.protocol.ForCustomer(customer).Place(d, id, plainLines(lines), order, wait == WaitRemote(), keys...)
 	})
 }
 
@@ -141,24 +139,22 @@ func (inv *Inventory) place(ctx context.Context, id string, lines []Line, order 
 //
 // It takes [WaitRemote], and waits for the standby anyway if the inventory is durable, or the order waited or has been archived.
 func (inv *Inventory) Cancel(ctx context.Context, id string, opts ...Option) (Cart, error) {
-	return inv.cancel(ctx, id, nil, opts)
+	return inv.cancel(ctx, nil, id, nil, opts)
 }
 
-func (inv *Inventory) cancel(ctx context.Context, id string, keys []inventory.KeyOp, opts []Option) (Cart, error) {
+func (inv *Inventory) cancel(ctx context.Context, customer *string, id string, keys []inventory.KeyOp, opts []Option) (Cart, error) {
 	wait, err := onlyOption(opts, optionWaitRemote, "Cancel takes only the option WaitRemote; the cart's id makes it safe to repeat")
 	if err != nil {
 		return Cart{}, err
 	}
 	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Cancel(d, id, wait == WaitRemote(), keys...)
+		return d.state.protocol.ForCustomer(customer).Cancel(d, id, wait == WaitRemote(), keys...)
 	})
 }
 
 // Cart reads a cart. If there is none, the error matches [ErrCartNotFound].
 func (inv *Inventory) Cart(ctx context.Context, id string) (Cart, error) {
-	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Cart(d, id)
-	})
+	return inv.CustomerOrShop(nil).Cart(ctx, id)
 }
 
 // AddStock adds units of an item, and waits until they would survive the loss of a cell. Adding 0 creates the item. A negative

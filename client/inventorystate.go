@@ -85,7 +85,7 @@ func (s *inventoryState) layout() inventory.Layout { return layoutOf(s.described
 func layoutOf(described *wire.Inventory) inventory.Layout {
 	return inventory.Layout{
 		Cells: described.Cells, ShardsPerCell: described.Shards, Keep: inventory.DefaultKeep,
-		NoStandby: described.NoStandby, Durable: described.Durable, Kept: described.Kept, Restored: described.Restored,
+		NoStandby: described.NoStandby, Durable: described.Durable, Kept: described.Kept, Restored: described.Restored, Owners: described.Owners,
 	}
 }
 

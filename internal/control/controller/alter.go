@@ -26,11 +26,11 @@ func (c *Core) AlterTable(now time.Time, change adminapi.TableChange) (*cell.Del
 		_, err = c.layOut(now, spec) // It only shows that there are nodes enough.
 	}
 	feed := spec.FeedAfter(table.Feed, kv.TimestampOf(now))
-	if err != nil || feed == table.Feed && spec.Replicas == table.Replicas {
+	if err != nil || feed == table.Feed && spec.Replicas == table.Replicas && spec.Owners == table.Owners {
 		return nil, err
 	}
 	table.Resized = table.Resized || spec.Replicas != table.Replicas
-	table.Feed, table.Replicas = feed, spec.Replicas
+	table.Feed, table.Replicas, table.Owners = feed, spec.Replicas, spec.Owners
 	return c.putTable(table), nil
 }
 

@@ -92,7 +92,7 @@ func (c *Core) EnsureTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta,
 func (c *Core) layOut(now time.Time, spec adminapi.TableSpec) (*cell.Delta, error) {
 	table := cell.Table{
 		ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas,
-		Shards: spec.Shards, Keep: spec.Keep.Duration(), RestoredCells: spec.RestoredCells,
+		Shards: spec.Shards, Keep: spec.Keep.Duration(), Owners: spec.Owners, RestoredCells: spec.RestoredCells,
 		Feed: spec.FirstFeed(kv.TimestampOf(now)),
 	}
 	ranges, err := placement.Layout(c.view(now), c.policy, table, c.lastRangeID()+1)

@@ -9,7 +9,10 @@ import (
 
 // createInventory makes an inventory in a cell that stands alone, one table at a time. A repeat finishes one that was interrupted.
 func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpec) (none, error) {
-	spec = spec.WithDefaults()
+	spec, err := spec.WithDefaults().WithOwners()
+	if err != nil {
+		return nil, err
+	}
 	spec.NoStandby, spec.ChooseWait = false, false // The cell's tables do not record these.
 	tables, err := spec.Tables()
 	if err != nil {
@@ -31,7 +34,11 @@ func (m *Member) createInventory(ctx context.Context, spec adminapi.InventorySpe
 		return nil, adminapi.Errorf(adminapi.Unknown, "not_started", "inventory %s exists, but its settings could not be read; run this again", spec.Name)
 	}
 	spec.RestoredCells, spec.RestoreRun = "", 0 // They are not settings.
-	if !slices.Contains(adminapi.InventoriesOf(specsOf(current)), spec) {
+	isSame := func(existing adminapi.InventorySpec) bool {
+		existing.Owners = spec.Owners // The request had no say in it.
+		return existing == spec
+	}
+	if !slices.ContainsFunc(adminapi.InventoriesOf(specsOf(current)), isSame) {
 		return nil, spec.ErrExists()
 	}
 	return nil, nil

@@ -9,5 +9,5 @@ func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 		return inventory.Layout{}, false
 	}
 	cells := carts.RestoredCells.AddTo([]string{m.Name})
-	return inventory.Layout{Cells: cells, ShardsPerCell: carts.Shards, Keep: carts.Keep, NoStandby: true, Restored: carts.RestoredCells != ""}, true
+	return inventory.Layout{Cells: cells, ShardsPerCell: carts.Shards, Keep: carts.Keep, NoStandby: true, Owners: carts.Owners, Restored: carts.RestoredCells != ""}, true
 }

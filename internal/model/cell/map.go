@@ -106,6 +106,7 @@ type Table struct {
 	// These are as in a fleet.Table, for an inventory of a cell that stands alone.
 	Shards        int                `json:"shards,omitempty"`
 	Keep          time.Duration      `json:"keep_ns,omitempty"`
+	Owners        bool               `json:"owners,omitempty"`
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"`
 
 	// Copy marks a table that the cell keeps for its fleet. Only its Parts are kept,

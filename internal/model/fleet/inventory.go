@@ -21,7 +21,7 @@ func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 			layout.Cells = append(layout.Cells, c.Name)
 		}
 	}
-	layout.Generation = uint64(carts.DurableIn)
+	layout.Generation, layout.Owners = uint64(carts.DurableIn), carts.Owners
 	layout.Kept = slices.ContainsFunc(m.Spans, func(s Span) bool { return s.Keeper != nil && s.Table == carts.Name })
 	layout.Cells = carts.RestoredCells.AddTo(layout.Cells)
 	return layout, true

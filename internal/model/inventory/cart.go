@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ type Cart struct {
 
 // Hold takes the units of some lines for a time. For a cart that is held already, it replaces the lines and renews the hold.
 // If its answer is lost and the cart changes meanwhile, it ends as Unknown.
-func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Duration) (Cart, error) {
+func (s Shopper) Hold(d Driver, id CartID, lines []Line, holdFor time.Duration) (Cart, error) {
 	lines, err := checkLines(lines)
 	switch {
 	case err != nil:
@@ -36,7 +37,7 @@ func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Durat
 		return Cart{}, failf(BadRequest, "a hold lasts for more than 0 and at most %v, not %v", MaxHold, holdFor)
 	}
 	term := &term{from: d.Wall(), length: holdFor}
-	return inv.begin(d).update(id, change{likelyNew: true, overwrites: true, term: term, apply: func(old Record) (Record, error) {
+	return s.begin(d).update(id, change{likelyNew: true, overwrites: true, term: term, apply: func(old Record) (Record, error) {
 		if old.State == Placed && slices.Equal(old.Lines, lines) {
 			return old, nil
 		}
@@ -46,8 +47,8 @@ func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Durat
 
 // Place makes a cart an order. With no lines it takes those that are held. With waitRemote, or in a durable shard,
 // it answers only once the shard's standby has the order. The operations on keys take effect with the order, once.
-func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, waitRemote bool, keys ...KeyOp) (Cart, error) {
-	c := inv.begin(d)
+func (s Shopper) Place(d Driver, id CartID, lines []Line, order []byte, waitRemote bool, keys ...KeyOp) (Cart, error) {
+	c := s.begin(d)
 	lines, err := checkLines(lines)
 	switch {
 	case err != nil:
@@ -99,8 +100,8 @@ func checkUnfinished(id CartID, r Record) error {
 // With waitRemote, in a durable shard, or if the order is sure to survive a failover, it answers only once the standby has the cancel.
 //
 // The operations on keys take effect only if it cancels an order. So they can undo those of a Place whose outcome is unknown.
-func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool, keys ...KeyOp) (Cart, error) {
-	c := inv.begin(d)
+func (s Shopper) Cancel(d Driver, id CartID, waitRemote bool, keys ...KeyOp) (Cart, error) {
+	c := s.begin(d)
 	keyOps, err := c.storedOps(id, keys)
 	if err != nil {
 		return Cart{}, err
@@ -122,8 +123,8 @@ func (inv *Inventory) Cancel(d Driver, id CartID, waitRemote bool, keys ...KeyOp
 }
 
 // Cart reads a cart, from its shard or from the archive.
-func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
-	c := inv.begin(d)
+func (s Shopper) Cart(d Driver, id CartID) (Cart, error) {
+	c := s.begin(d)
 	shard, err := c.layout.ShardOf(id)
 	if err != nil {
 		return Cart{}, err
@@ -139,7 +140,7 @@ func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
 		}
 		return err
 	})
-	switch {
+	switch err := cmp.Or(err, c.checkOwns(id, found.Record)); {
 	case err != nil:
 		return Cart{}, err
 	case found.State == 0 && closed:

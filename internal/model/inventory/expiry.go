@@ -147,7 +147,7 @@ func (c call) writeExpiries(shard Shard, holds []dueHold) error {
 	for len(holds) > 0 {
 		ops, freed := shard.whileOpen(), map[string]int64{}
 		for _, h := range holds {
-			expired := Record{State: Expired, Lines: h.Lines, Expires: h.Expires}
+			expired := Record{State: Expired, Lines: h.Lines, Expires: h.Expires, owner: h.owner}
 			ops = append(ops,
 				kv.Op{Kind: kv.Put, Key: shard.cartKey(h.id), If: unchanged(h.row), Value: expired.encode()},
 				kv.Op{Kind: kv.Delete, Key: shard.dueKey(h.id, h.Expires)})

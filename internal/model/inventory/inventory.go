@@ -55,6 +55,8 @@ type HomeWatcher interface{ IsSilent(key []byte) bool }
 // An Inventory is one process's handle on an inventory. It is safe for concurrent use, and its calls share their fetches.
 // Every error that its methods return is an *Error, except for those of a Salvage.
 type Inventory struct {
+	Shopper // The shop's own.
+
 	layout    func() Layout
 	fetches   fetches
 	shortages shortages
@@ -68,7 +70,11 @@ type Inventory struct {
 }
 
 // New returns a handle. It calls layout at the start of each call, since cells may be added. The result must be valid.
-func New(layout func() Layout) *Inventory { return &Inventory{layout: layout} }
+func New(layout func() Layout) *Inventory {
+	inv := &Inventory{layout: layout}
+	inv.Shopper = inv.ForCustomer(nil)
+	return inv
+}
 
 // A call is one line of work within a method of an Inventory.
 type call struct {
@@ -76,6 +82,7 @@ type call struct {
 	inventory *Inventory
 	layout    Layout
 	began     time.Duration
+	customer  *string // See Shopper.
 
 	timeout  time.Duration // Of one command.
 	patience time.Duration // For one step of a long call.

@@ -46,6 +46,7 @@ type Layout struct {
 	Generation    uint64        // It rises with each change of Durable. Only SetDurable and Reopen need it.
 	Kept          bool          // It has keepers, so a write that waits does not need its standby.
 	Restored      bool          // A restore of a backup created it.
+	Owners        bool          // A customer's cart stores whose it is.
 }
 
 // A CellList is the names of some cells, with slashes between them. Unlike a slice, it can be compared.

@@ -46,7 +46,7 @@ func (f Filter) check(now kv.Timestamp) error {
 // concerns tests all that no change of an order can alter.
 func (f Filter) concerns(cart ListedCart) bool {
 	at := cmp.Or(cart.PlacedAt, cart.ID.Born)
-	return at >= f.Since && (f.Until == 0 || at < f.Until) && (f.Customer == nil || cart.ID.For(*f.Customer) == cart.ID)
+	return at >= f.Since && (f.Until == 0 || at < f.Until) && (f.Customer == nil || cart.isOwnedBy(cart.ID, *f.Customer))
 }
 
 func (f Filter) takes(cart ListedCart) bool {

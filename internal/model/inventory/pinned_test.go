@@ -14,7 +14,10 @@ func TestPinnedFormats(t *testing.T) {
 	record.State = Placed // A hold cannot be sealed.
 	record.Version = record.PlacedAt + record.replaced
 	record.Returned, record.Scrapped = []Line{{record.Lines[0].Item, 2}}, []Line{{record.Lines[0].Item, 1}}
-	golden.Sample(f, "cart", record, (*Record).encode, DecodeRecord)
+	plain := record
+	plain.owner = 0
+	golden.Sample(f, "cart", plain, (*Record).encode, DecodeRecord)
+	f.Linef("cart with an owner: %x", record.encode())
 
 	id := CartID{Cell: "east", Born: 0x663a1f0c2b000, Random: 0x5e0c41d2a97b3f68}
 	shard, err := Layout{Cells: []string{"east"}, ShardsPerCell: 6}.ShardOf(id)

@@ -66,6 +66,8 @@ type Record struct {
 	Expires kv.Timestamp // Of a hold. Until it has been expired, a hold can still be placed.
 	Sealed  bool         // It is in the archive or on its way there. The next change unseals it.
 
+	owner uint64 // A digest of its customer's name, or zero. See owner.go.
+
 	// The rest is for a cart that has been placed.
 	PlacedAt kv.Timestamp
 	Version  kv.Version // At first it is PlacedAt. It rises with each change.
@@ -120,7 +122,11 @@ func quantityOf(item string, sorted []Line) int64 {
 	return 0
 }
 
-const recordFormat = 1
+const (
+	plainRecord  = 1
+	ownedRecord  = 2 // It begins with the owner.
+	recordFormat = ownedRecord
+)
 
 const (
 	recordSealed = 1 << iota
@@ -133,8 +139,13 @@ const (
 )
 
 func (r Record) encode() []byte {
-	const usualHeader, usualLine = 24, 24
-	b := codec.AppendUint(make([]byte, 0, usualHeader+usualLine*len(r.Lines)+len(r.Order)), recordFormat)
+	const usualHeader, usualLine = 32, 24
+	b := make([]byte, 0, usualHeader+usualLine*len(r.Lines)+len(r.Order))
+	if r.owner == 0 {
+		b = codec.AppendUint(b, plainRecord)
+	} else {
+		b = codec.AppendWord(codec.AppendUint(b, ownedRecord), r.owner)
+	}
 	b = codec.AppendUint(b, r.State)
 	b = codec.AppendUint(b, codec.Flag(r.Sealed, recordSealed)|codec.Flag(r.Waited, recordWaited)|codec.Flag(r.keys != 0, recordHasKeys)|
 		codec.Flag(r.PlacedAt != 0, recordWasPlaced)|codec.Flag(r.wasChanged(), recordWasChanged)|codec.Flag(r.Final, recordFinal))
@@ -191,14 +202,17 @@ func (r *Record) readChanges(from *codec.Reader) {
 // DecodeRecord reads the row of a cart, from a shard or from the archive.
 func DecodeRecord(value []byte) (Record, error) {
 	r := codec.NewReader(value)
+	var owner uint64
 	if format := r.Uint(); format > recordFormat {
-		return Record{}, failf(Rejected, "the cart has format %d, and this version reads only format %d; upgrade it", format, recordFormat)
+		return Record{}, failf(Rejected, "the cart has format %d, and this version reads only up to format %d; upgrade it", format, recordFormat)
 	} else if format == 0 {
 		r.Fail()
+	} else if format == ownedRecord {
+		owner = r.Word()
 	}
 	state, flags := State(r.UintUpTo(uint64(Expired))), r.UintUpTo(recordFlags)
 	record := Record{
-		State: state, Expires: kv.Timestamp(r.Int()),
+		owner: owner, State: state, Expires: kv.Timestamp(r.Int()),
 		Sealed: flags&recordSealed != 0, Waited: flags&recordWaited != 0, Final: flags&recordFinal != 0,
 	}
 	for range r.UintUpTo(MaxLines) {

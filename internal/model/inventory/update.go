@@ -105,14 +105,17 @@ func (u *update) attempt() error {
 		u.old, u.durable = &found, u.durable || found.durable
 	}
 	old := *u.old
+	if err := u.checkOwns(u.id, old.Record); err != nil {
+		return err
+	}
 	u.goesAhead = u.finishes && old.State != 0
 	next, err := u.apply(old.Record)
 	waits := u.waitRemote || u.durable && u.mustLast()
 	if next.Version != old.Version {
 		next.Waited = next.Waited || waits
 	}
-	value, guessed := next.encode(), u.guessed
-	duplicate := next.State == old.State && bytes.Equal(value, old.encode())
+	next.owner = old.owner
+	duplicate, guessed := next.State == old.State && bytes.Equal(next.encode(), old.encode()), u.guessed
 	switch u.guessed = false; {
 	case guessed && (err != nil || duplicate): // No write would check the guess.
 		u.old = nil
@@ -134,7 +137,8 @@ func (u *update) attempt() error {
 	revisionWaits := u.revises && old.survivesFailover() && !u.layout.NoStandby
 	switch {
 	case !u.answer.Duplicate:
-		return u.write(old, next, value, waits, waits || revisionWaits)
+		next.owner = u.ownerAfter(u.id, old.Record)
+		return u.write(old, next, waits, waits || revisionWaits)
 	case old.row.Found && (waits || revisionWaits): // What the archive has is safe.
 		return u.awaitStandby(old, waits)
 	}
@@ -165,9 +169,9 @@ func (u *update) awaitStandby(old storedCart, needsStandby bool) error {
 }
 
 // write changes the cart and its units in one transaction, which also receives the credits.
-func (u *update) write(old storedCart, next Record, value []byte, needsStandby, waits bool) error {
+func (u *update) write(old storedCart, next Record, needsStandby, waits bool) error {
 	assert(old.State == 0 || old.State == Held || u.revises && next.Version > old.Version, "only a later version replaces a finished cart")
-	lines := difference(old.Record, next)
+	value, lines := next.encode(), difference(old.Record, next)
 	ops := append(make([]kv.Op, 0, 4+len(u.keyOps)+len(lines)), kv.Op{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: old.asFound(), Value: value})
 	if old.State == 0 {
 		afterHorizon := kv.Condition{Test: kv.IfBelow, Version: u.id.Born}

@@ -182,8 +182,8 @@ func storedTables(tables []adminapi.TableSpec) map[string]bool {
 
 // format returns the earliest format that can hold the backup.
 func (m *Manifest) format() int {
-	madeAgain := func(t adminapi.TableSpec) bool { return t.Incarnation != 0 } // Its keys have a suffix too.
-	if len(m.Files) > 0 && m.Files[0].Name != fileName(0) || slices.ContainsFunc(m.Tables, madeAgain) {
+	hasNewRows := func(t adminapi.TableSpec) bool { return t.Incarnation != 0 || t.Owners }
+	if len(m.Files) > 0 && m.Files[0].Name != fileName(0) || slices.ContainsFunc(m.Tables, hasNewRows) {
 		return formatWithSuffixes
 	}
 	if m.Previous != nil {

@@ -29,7 +29,7 @@ func (d *draft) alterOneTable(change adminapi.TableChange) (adminapi.Progress, e
 		return adminapi.Progress{}, adminapi.ErrUnknownTable(change.Name)
 	}
 	next, err := d.altered(old, change)
-	if err == nil && !samePolicy(old, next) {
+	if err == nil && (!samePolicy(old, next) || old.Owners != next.Owners) {
 		if err = d.checkPlaceable(next); err == nil {
 			err = d.replaceTable(next, "altered")
 		}

@@ -22,6 +22,10 @@ func (d *draft) provideInventory(spec adminapi.InventorySpec) (progress adminapi
 	if carts, exists := d.Map.Table(inventory.Carts.Name(spec.Name)); spec.ChooseWait {
 		spec.WaitRemote = carts.Durable || !exists && !spec.NoStandby && len(d.Map.Regions()) >= 3
 	}
+	spec, err := spec.WithOwners()
+	if err != nil {
+		return progress, err
+	}
 	tables, err := spec.Tables()
 	if err != nil {
 		return progress, err

@@ -237,6 +237,7 @@ type TableSpec struct {
 	Shards        int                `json:"shards,omitempty"`
 	Keep          Millis             `json:"keep_ms,omitempty"`
 	Durable       bool               `json:"durable,omitempty"`
+	Owners        bool               `json:"owners,omitempty"`
 	RestoredCells inventory.CellList `json:"restored_cells,omitempty"`
 
 	// RestoreRun is set only in a restore's request, which is refused once that run has been overtaken. See fleet.Restores.

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cellstone/cellstone/internal/model/changefeed"
@@ -21,6 +22,7 @@ type TableChange struct {
 	LagLimit   *Millis   `json:"lag_limit_ms,omitempty"`
 	WaitRemote *bool     `json:"wait_remote,omitempty"`
 	Durable    *bool     `json:"durable,omitempty"`
+	Owners     *bool     `json:"owners,omitempty"`
 	Keeper     *bool     `json:"keeper,omitempty"`
 }
 
@@ -34,18 +36,19 @@ func (c TableChange) AppliedTo(spec TableSpec) (TableSpec, error) {
 	set(&spec.LagLimit, c.LagLimit)
 	set(&spec.WaitRemote, c.WaitRemote)
 	set(&spec.Durable, c.Durable)
+	set(&spec.Owners, c.Owners)
 	set(&spec.Keeper, c.Keeper)
 	owner, part, ofInventory := inventory.SplitTableName(spec.Name)
 	switch {
 	case !ofInventory:
 		return spec, spec.Whole().Check()
-	case part != inventory.Carts && c.Durable != nil || c != TableChange{Name: c.Name, Feed: c.Feed, Durable: c.Durable}:
-		return spec, Errorf(Invalid, "bad_request", "table %s belongs to an inventory, of which only the feed and the wait for the standby can change", spec.Name).
+	case part != inventory.Carts && (c.Durable != nil || c.Owners != nil) || c != TableChange{Name: c.Name, Feed: c.Feed, Durable: c.Durable, Owners: c.Owners}:
+		return spec, Errorf(Invalid, "bad_request", "table %s belongs to an inventory, of which only the feed, the owners and the wait for the standby can change", spec.Name).
 			Advise("See `cellstone inventory alter %s`.", owner)
 	case spec.Durable && spec.NoStandby:
 		return spec, errDurableWithoutStandby()
 	}
-	return spec, checkFeed(spec.Feed)
+	return spec, cmp.Or(checkFeed(spec.Feed), checkOwners(spec.Owners))
 }
 
 func set[T any](field, value *T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // MethodCreateInventory makes an inventory's tables.
@@ -21,6 +22,9 @@ type InventorySpec struct {
 	NoStandby  bool   `json:"no_standby"`
 	WaitRemote bool   `json:"wait_remote"`       // It is durable: every order and cancel waits for the standby.
 	Feed       Millis `json:"feed_ms,omitempty"` // How long it keeps its changes. Zero for no feed.
+
+	// Owners says that a customer's cart stores whose it is. Only a restore asks for it; see WithOwners.
+	Owners bool `json:"owners,omitempty"`
 
 	// ChooseWait, in a request, lets the fleet decide WaitRemote. A new inventory is then durable if the loss of a region would
 	// not stop its orders, and an existing one stays as it is.
@@ -46,6 +50,20 @@ func (s InventorySpec) WithDefaults() InventorySpec {
 	return s
 }
 
+// WithOwners is for the node that creates the inventory. A new one stores owners as soon as every node can read them, and a
+// restored one stays as it was.
+func (s InventorySpec) WithOwners() (InventorySpec, error) {
+	s.Owners = s.Owners || s.RestoredCells == "" && release.IsActive(release.Protocol15)
+	return s, checkOwners(s.Owners)
+}
+
+func checkOwners(wanted bool) error {
+	if wanted && release.Own().Fenced < release.Protocol15 {
+		return Errorf(Refused, CodeNotFinalized, "carts cannot store their owners until the upgrade is finalized").Advise("Run `cellstone upgrade finalize`.")
+	}
+	return nil
+}
+
 // Tables checks the spec, and returns the inventory's tables in the order in which to create them. The inventory exists
 // once the last of them does.
 func (s InventorySpec) Tables() ([]TableSpec, error) {
@@ -67,7 +85,7 @@ func (s InventorySpec) Tables() ([]TableSpec, error) {
 	}
 	carts := table(inventory.Carts, 0)
 	carts.Shards, carts.Keep, carts.RestoredCells = s.Shards, s.Keep, s.RestoredCells
-	carts.Durable = s.WaitRemote
+	carts.Durable, carts.Owners = s.WaitRemote, s.Owners
 	return []TableSpec{table(inventory.Items, itemsLagLimit), table(inventory.Archive, archiveLagLimit), carts}, cmp.Or(checkReplicas(s.Replicas), checkFeed(s.Feed))
 }
 
@@ -79,7 +97,7 @@ func errDurableWithoutStandby() error {
 func InventoriesOf(tables []TableSpec) (specs []InventorySpec) {
 	for _, t := range tables {
 		if name, part, _ := inventory.SplitTableName(t.Name); part == inventory.Carts {
-			specs = append(specs, InventorySpec{Name: name, Shards: t.Shards, Keep: t.Keep, Replicas: t.Replicas, NoStandby: t.NoStandby, WaitRemote: t.Durable, Feed: t.Feed})
+			specs = append(specs, InventorySpec{Name: name, Shards: t.Shards, Keep: t.Keep, Replicas: t.Replicas, NoStandby: t.NoStandby, WaitRemote: t.Durable, Feed: t.Feed, Owners: t.Owners})
 		}
 	}
 	return specs

@@ -26,7 +26,7 @@ func (t TableSpec) Check() error {
 		return errBadName("a table's", t.Name)
 	case t.PerCell && (t.Home != "" || t.Spans == SpansShared || t.Name == cell.DefaultTable):
 		return Errorf(Invalid, "bad_request", "a per-cell table is at home in each cell, has spans of its own, and is not called %s", cell.DefaultTable)
-	case t.Shards != 0 || t.Keep != 0 || t.Durable || t.RestoredCells != "" && !t.PerCell:
+	case t.Shards != 0 || t.Keep != 0 || t.Durable || t.Owners || t.RestoredCells != "" && !t.PerCell:
 		return Errorf(Invalid, "bad_request", "only an inventory has shards, and keeps carts")
 	case t.Spans != "" && t.Spans != SpansOwn && t.Spans != SpansShared:
 		return Errorf(Invalid, "bad_request", "a table's spans are %s or %s, not %q", SpansOwn, SpansShared, t.Spans)
@@ -93,6 +93,6 @@ func checkReplicas(replicas int) error {
 func SpecOfCellTable(t cell.Table) TableSpec {
 	return TableSpec{
 		Replicas: t.Replicas, Feed: MillisOf(t.Feed.Retention),
-		Shards: t.Shards, Keep: MillisOf(t.Keep), RestoredCells: t.RestoredCells,
+		Shards: t.Shards, Keep: MillisOf(t.Keep), Owners: t.Owners, RestoredCells: t.RestoredCells,
 	}.Named(t.Name)
 }

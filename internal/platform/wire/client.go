@@ -128,7 +128,7 @@ type Routes struct {
 	Inventory *Inventory `json:"inventory,omitempty"`
 }
 
-// An Inventory is what a client must know of one. It may gain cells, and only Durable and Kept change besides.
+// An Inventory is what a client must know of one. It may gain cells, and only Durable, Kept and Owners change besides.
 type Inventory struct {
 	Cells     []string          `json:"cells"`             // Those that have shards.
 	Regions   map[string]string `json:"regions,omitempty"` // By cell.
@@ -137,6 +137,7 @@ type Inventory struct {
 	Durable   bool              `json:"durable,omitempty"`
 	Kept      bool              `json:"kept,omitempty"`
 	Restored  bool              `json:"restored,omitempty"`
+	Owners    bool              `json:"owners,omitempty"`
 }
 
 // Frame returns the answer as a KindRoutes frame.

@@ -15,7 +15,7 @@ func describeInventory(table string, layoutOf func(name string) (inventory.Layou
 	}
 	described := &wire.Inventory{
 		Cells: layout.Cells, Regions: map[string]string{}, Shards: layout.ShardsPerCell,
-		NoStandby: layout.NoStandby, Durable: layout.Durable, Kept: layout.Kept, Restored: layout.Restored,
+		NoStandby: layout.NoStandby, Durable: layout.Durable, Kept: layout.Kept, Restored: layout.Restored, Owners: layout.Owners,
 	}
 	for _, c := range cells {
 		described.Regions[c.Name] = c.Region

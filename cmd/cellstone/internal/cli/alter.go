@@ -66,17 +66,19 @@ func (a *app) dropTableCommand() *cobra.Command {
 
 func (a *app) alterInventoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "alter NAME", Short: "Change an inventory's feed, or whether it is durable", Args: cobra.ExactArgs(1),
+		Use: "alter NAME", Short: "Change an inventory's feed, or whether it is durable or stores owners", Args: cobra.ExactArgs(1),
 		Example: "  cellstone inventory alter default --feed 24h\n  cellstone inventory alter default --wait-remote",
 	}
 	var feed adminapi.Millis
 	var durable bool
 	feedFlag(cmd, &feed)
 	durableFlag(cmd, &durable)
-	cmd.MarkFlagsOneRequired("feed", "wait-remote")
+	owners := cmd.Flags().Bool("owners", false, "store with each customer's cart whose it is; an earlier release's Go client cannot read such a cart")
+	cmd.MarkFlagsOneRequired("feed", "wait-remote", "owners")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		carts, err := a.alter(cmd.Context(), adminapi.TableChange{
 			Name: inventory.Carts.Name(args[0]), Feed: ifGiven(cmd, "feed", feed), Durable: ifGiven(cmd, "wait-remote", durable),
+			Owners: ifGiven(cmd, "owners", *owners),
 		})
 		for _, part := range []inventory.Table{inventory.Items, inventory.Archive} { // Only backups read these feeds.
 			if err == nil && cmd.Flags().Changed("feed") {
