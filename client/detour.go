@@ -111,14 +111,7 @@ func (r *router) dialVia(relay string, hello wire.Hello) wire.DialFunc {
 	if relay == "" {
 		return r.dial
 	}
-	return func(ctx context.Context, addr string) (net.Conn, error) {
-		hello.RelayTo, hello.Tunnel = addr, true
-		tunnel, err := wire.Connect(ctx, r.dial, relay, hello)
-		if err != nil { // The relay's rejection is not the node's.
-			return nil, errors.New("no tunnel through " + relay + ": " + err.Error())
-		}
-		return tunnel, nil
-	}
+	return wire.Tunnel(r.dial, relay, hello)
 }
 
 // endRace moves a cell's connections to the path that has won. Their calls are sent again, as after any broken connection.

@@ -27,7 +27,7 @@ import (
 // asked, because the clock may be what is wrong. It waits until one of them accepts or refuses the certificate, since
 // after a power cut this node may be the first that is up. The only error is that of ctx.
 func (w *Manager) hasExpired(ctx context.Context, creds *ca.Credentials) (bool, error) {
-	caller := gossip.NewCaller(w.mutualDial(), w.cfg.NodeSecret).Within(w.cfg.Member)
+	caller := gossip.NewCaller(w.mutualDial(w.cfg.Dial), w.cfg.NodeSecret).Within(w.cfg.Member)
 	defer caller.Close()
 	others := slices.Concat(w.ring.get().SignerAddrs(), w.cfg.Contacts)
 	others = slices.DeleteFunc(others, func(addr string) bool { return addr == w.cfg.Addr })

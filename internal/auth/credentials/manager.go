@@ -110,7 +110,7 @@ func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Manager, err error) 
 		if err := w.getCredentials(ctx); err != nil {
 			return nil, err
 		}
-		w.dial = w.mutualDial()
+		w.dial = w.mutualDial(cfg.Dial)
 	}
 	w.deriveSecretsKey()
 	w.caller = gossip.NewCaller(w.dial, cfg.NodeSecret).Within(cfg.Member)
@@ -154,6 +154,14 @@ func (w *Manager) Caller() *gossip.Caller { return w.caller }
 
 // Dial connects to another node, as a node.
 func (w *Manager) Dial(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, addr) }
+
+// DialOver is Dial over the connections of a carrier, which can then read nothing if the fleet has TLS.
+func (w *Manager) DialOver(carrier wire.DialFunc) wire.DialFunc {
+	if !w.SpeaksTLS() {
+		return carrier
+	}
+	return w.mutualDial(carrier)
+}
 
 // SpeaksTLS reports whether every connection must.
 func (w *Manager) SpeaksTLS() bool { return !w.cfg.Insecure }

@@ -80,7 +80,7 @@ func (w *Manager) serverConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 }
 
 // mutualDial returns a dial whose connections end if the other node is removed.
-func (w *Manager) mutualDial() wire.DialFunc {
+func (w *Manager) mutualDial(carrier wire.DialFunc) wire.DialFunc {
 	config := w.creds.Load().Pin().Config()
 	config.ServerName = asNode
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &w.creds.Load().TLS, nil }
@@ -90,7 +90,7 @@ func (w *Manager) mutualDial() wire.DialFunc {
 		}
 		return ErrRemoved
 	}
-	dial := wire.Secured(w.cfg.Dial, config)
+	dial := wire.Secured(carrier, config)
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, addr)
 		if secure, ok := conn.(*wire.SecureConn); ok {

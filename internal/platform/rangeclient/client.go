@@ -38,6 +38,9 @@ type Config struct {
 	// ThirdCells, if set, returns some addresses for each cell that may relay a connection to a given one. It is called on any goroutine.
 	ThirdCells func(to string) [][]string
 
+	// DialOver goes with ThirdCells. It is Dial over the connections of a carrier, which it hides the commands from.
+	DialOver func(carrier wire.DialFunc) wire.DialFunc
+
 	// FleetID, if set, names the only fleet whose nodes may answer, or returns "" for any. It must not wait.
 	FleetID func() string
 }

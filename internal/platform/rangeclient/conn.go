@@ -71,7 +71,9 @@ func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello) {
 
 // dial opens a connection, and notes how long that took. The relay may be empty. The caller does not hold o.mu.
 func (o *cellConn) dial(ctx context.Context, addr, relay string, hello wire.Hello) (net.Conn, error) {
-	if relay != "" {
+	if relay != "" && o.cfg.ThirdCells != nil && !slices.Contains(o.cfg.Relays(), relay) {
+		return wire.Connect(ctx, o.cfg.DialOver(wire.Tunnel(o.cfg.Dial, relay, hello)), addr, hello)
+	} else if relay != "" {
 		addr, hello.RelayTo = relay, addr
 	}
 	began := time.Now()

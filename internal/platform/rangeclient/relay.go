@@ -9,7 +9,8 @@ package rangeclient
 // tasks depend, also try a node of the target's cell, in case the target has lost its route to the caller's whole cell.
 //
 // If the link between two whole cells is cut, the relay is a node of a third. It is then tried for every line to that cell, so
-// that the lines need not each find the cut by themselves. See journal/6331-round-a-cut-between-cells.md.
+// that the lines need not each find the cut by themselves. That cell may be in a region that a table excludes, so it only carries
+// a tunnel, with TLS from end to end. See journal/6331-round-a-cut-between-cells.md.
 //
 // A node that is slow must not be taken for a link that is cut, because changing the path interrupts the commands that are
 // in flight. So silence alone changes nothing. It starts a path check, which dials the target again, first directly and

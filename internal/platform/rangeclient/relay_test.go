@@ -187,6 +187,9 @@ func TestCommandsGoThroughAThirdCellWhileTwoCellsAreCutApart(t *testing.T) {
 			if f.relayed > 0 {
 				t.Error("commands were still relayed long after the cut had healed")
 			}
+			if len(f.readBy) > 0 {
+				t.Errorf("%v could read the commands that they relayed", f.readBy)
+			}
 		})
 	})
 }

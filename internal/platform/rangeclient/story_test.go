@@ -36,6 +36,7 @@ type farCell struct {
 	silent    map[string]bool
 	cut       map[string]bool // Direct connections to these carry nothing. The node "relay" still reaches them.
 	cutOff    bool            // The caller's whole cell cannot reach the nodes that are cut. Only their neighbors can.
+	readBy    []string        // The nodes of other cells that were asked to relay commands with no tunnel.
 	relayed   int             // How many commands have come through the relay.
 	neighbors []string        // Other nodes that the caller has been told of.
 	conns     map[string][]net.Conn
@@ -56,7 +57,8 @@ func story(t *testing.T, roundTrip time.Duration, run func(*testing.T, *farCell)
 				defer f.mu.Unlock()
 				return "id", append([]string{"a"}, f.neighbors...)
 			},
-			Relays: func() []string { return []string{"relay"} },
+			DialOver: func(carrier wire.DialFunc) wire.DialFunc { return carrier },
+			Relays:   func() []string { return []string{"relay"} },
 		})
 		wantCode(t, <-f.send(kv.Control, 0, 0), kv.OK)
 		run(t, f)
@@ -116,6 +118,16 @@ func (f *farCell) serve(name string, conn net.Conn) {
 	go f.trickle(conn, replies)
 	hello, err := wire.ReadHello(conn)
 	relayed := hello.RelayTo != ""
+	if hello.Tunnel {
+		f.with(func() {
+			if !f.silent[name] {
+				replies <- reply{f.answer(name, wire.KindHello, nil), time.Now().Add(f.roundTrip)}
+			}
+		})
+		_, err = wire.ReadHello(conn)
+	} else if relayed && name != "relay" {
+		f.with(func() { f.readBy = append(f.readBy, name) })
+	}
 	relay, viaOwnCell := name, name == "relay"
 	if relayed {
 		name = hello.RelayTo

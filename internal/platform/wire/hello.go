@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -163,6 +164,19 @@ func ParseRejection(body []byte) error {
 func Connect(ctx context.Context, dial DialFunc, addr string, hello Hello) (net.Conn, error) {
 	conn, _, err := ConnectStamped(ctx, dial, addr, hello)
 	return conn, err
+}
+
+// Tunnel returns a dial whose connections go through a relay, which only copies their bytes. The hello is the target's.
+func Tunnel(dial DialFunc, relay string, hello Hello) DialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		onward := hello
+		onward.RelayTo, onward.Tunnel = addr, true
+		tunnel, err := Connect(ctx, dial, relay, onward)
+		if err != nil { // The relay's rejection is not the node's.
+			return nil, errors.New("no tunnel through " + relay + ": " + err.Error())
+		}
+		return tunnel, nil
+	}
 }
 
 // ConnectStamped is Connect, and also returns the stamp that the other end gave to WelcomeStamped, or zero.

@@ -21,10 +21,10 @@ type SecureConn struct {
 // OnClose has f called whenever Close is. Call it before the connection is shared.
 func (c *SecureConn) OnClose(f func()) { c.onClose = f }
 
-// Socket returns the connection beneath conn if that is a SecureConn, and otherwise conn.
+// Socket returns the connection beneath all of conn's layers of TLS.
 func Socket(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*SecureConn); ok {
-		return secure.socket.Conn
+		return Socket(secure.socket.Conn)
 	}
 	return conn
 }

@@ -40,8 +40,8 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	}
 	carrier = rangeclient.New(ctx, rangeclient.Config{
 		Dial: d.dial, Token: d.cfg.Access.NodeSecret, Logger: d.cfg.Logger, Resolve: resolve, Relays: d.plane.fleet.relays,
-		ThirdCells: d.plane.fleet.thirdCells,
-		FleetID:    d.member.FleetID,
+		ThirdCells: d.plane.fleet.thirdCells, DialOver: d.credentialManager.DialOver,
+		FleetID: d.member.FleetID,
 	})
 	context.AfterFunc(ctx, listener.Close)
 	d.operator = listener
