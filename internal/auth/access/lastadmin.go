@@ -13,10 +13,12 @@ import (
 //   - To count on any other, it gives the tokens that it would revoke a new Ballot, and first makes sure that every node
 //     has the same records of admins as it has. Of two such attempts, the one with the higher Ballot goes ahead.
 //
-// If some node does not answer, the tokens are suspended instead. So every cycle has a suspended token, and the one that
-// was suspended last is valid while there is no other admin.
+// A node that does not answer is not waited for, and no revocation is undone. So the two sides of a cut can revoke each
+// other's admins, and the authority's folder must then make another.
 //
-// See journal/bugs/5164-two-revokes-left-no-admin.md and journal/bugs/5540-a-dead-machine-no-longer-blocks-a-revocation.md.
+// Releases up to a70e083e suspended the tokens instead. The one that was suspended last is valid while there is no other admin.
+//
+// See journal/bugs/5164-two-revokes-left-no-admin.md and journal/bugs/9205-a-revoked-admin-came-back.md.
 
 // shortestSuccession is how long a successor must stay valid, unless it outlasts the token that is revoked.
 const shortestSuccession = time.Hour

@@ -42,7 +42,7 @@ type Record struct {
 	// revoking node may not have heard of, unless it is an admin's. See Keyring.Merge.
 	NameRevoked time.Time `json:"name_revoked,omitzero"`
 
-	// Suspended is when an admin's token was revoked by a node that could not be sure that another is left. It counts as
+	// Suspended is when an admin's token was revoked by a node of a70e083e that could not be sure that another is left. It counts as
 	// revoked unless it is the last. See lastadmin.go.
 	Suspended time.Time `json:"suspended,omitzero"`
 

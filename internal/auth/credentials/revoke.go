@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -101,59 +100,28 @@ func (w *Manager) checkChangeLasts(code, change string) error {
 		Advise("Run the command again with the --addr of a node in a cell that is serving.")
 }
 
-// revokeHere revokes the tokens of a name in this node's keyring, unless the fleet could then be left with no admin. It
+// An inquiry is what a revocation has learned by asking every node.
+type inquiry struct {
+	shared     access.Keyring // The records of admins that every node which answered has.
+	someSilent bool
+}
+
+// revokeHere revokes the tokens of a name in this node's keyring, unless the nodes that answer would be left with no admin. It
 // returns their records, oldest first, after those of any suspended tokens that end with them.
 func (w *Manager) revokeHere(ctx context.Context, name tokenName) (access.Keyring, error) {
-	var shared access.Keyring // The records of admins that every node is known to have.
+	var asked inquiry
 	for round := range maxRounds {
-		revoked, admins, err := w.tryRevoke(name, shared, round == 0)
+		revoked, admins, err := w.tryRevoke(name, asked, round == 0)
 		if err != nil || !revoked.Empty() {
 			return revoked, err
 		}
-		if unreached := w.withUnknownCells(w.exchange(ctx, admins)); len(unreached) > 0 {
-			return revoked, w.suspend(ctx, name, unreached)
-		}
-		shared = admins
+		asked = inquiry{admins, len(w.withUnknownCells(w.exchange(ctx, admins))) > 0}
 	}
 	return access.Keyring{}, adminapi.Errorf(adminapi.Refused, codeLastAdmin, "the other tokens with the role admin are being revoked too").
 		Advise("See `cellstone token list`, and try again.")
 }
 
 const codeLastAdmin = "last_admin"
-
-// suspend revokes the tokens of a name although some nodes may have revoked the other admins. Its error says so.
-func (w *Manager) suspend(ctx context.Context, name tokenName, silent []string) error {
-	suspended, err := w.suspendHere(name)
-	if err != nil {
-		return err
-	}
-	silent = distinct(silent, w.spreadRevocation(ctx, suspended))
-	return cmp.Or(w.checkLasting(), error(adminapi.Errorf(adminapi.Unknown, codeUnconfirmed,
-		"the token %s is revoked, but %s did not answer; if every other admin's token has been revoked there, this one will be valid again, as the last",
-		name, strings.Join(silent, ", ")).
-		Advise("To make it final, run the command again once they answer, or after creating another admin's token.")))
-}
-
-func (w *Manager) suspendHere(name tokenName) (ended access.Keyring, err error) {
-	w.deciding.Lock()
-	defer w.settle()
-	defer w.deciding.Unlock()
-	now := w.cfg.Now().UTC()
-	succession := w.ring.get().Succession(name.matches, now)
-	if len(succession.Leaving) > 0 && len(succession.Staying) == 0 {
-		return ended, lastAdmin(name, len(succession.Leaving))
-	}
-	for _, r := range w.named(name) {
-		if !r.Has(access.RoleAdmin) || r.Revoked {
-			r = name.revoked(r, now)
-		} else if r.Suspended.IsZero() {
-			r.Suspended, r.Ballot = now, max(r.Ballot, 1) // With a ballot, no node counts on it unasked.
-		}
-		ended.Tokens = append(ended.Tokens, r)
-	}
-	w.ring.merge(ended)
-	return ended, nil
-}
 
 // spreadRevocation sends all records of admins too, so that no node takes a suspended token for the last.
 func (w *Manager) spreadRevocation(ctx context.Context, revoked access.Keyring) (unreached []string) {
@@ -164,7 +132,7 @@ func (w *Manager) spreadRevocation(ctx context.Context, revoked access.Keyring) 
 }
 
 // tryRevoke either revokes, or returns the records of admins that every node must have first.
-func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bool) (revoked, admins access.Keyring, err error) {
+func (w *Manager) tryRevoke(name tokenName, asked inquiry, isFirstTry bool) (revoked, admins access.Keyring, err error) {
 	w.deciding.Lock()
 	defer w.settle()
 	defer w.deciding.Unlock()
@@ -172,7 +140,8 @@ func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bo
 	succession := ring.Succession(name.matches, now)
 	switch {
 	case !w.SpeaksTLS(), succession.SafeAlone(): // Without TLS, the --token is an admin's for ever.
-	case succession.SafeIfAllKnow() && ring.Admins().Since(shared).Empty():
+	case succession.SafeIfAllKnow() && ring.Admins().Since(asked.shared).Empty():
+	case asked.someSilent && len(succession.Staying) > 0: // A leaked token cannot wait for a dead node.
 	case len(succession.Staying) == 0:
 		return revoked, admins, lastAdmin(name, len(succession.Leaving))
 	default:

@@ -172,9 +172,8 @@ func TestRevocationsOnBothSidesOfACutLeaveAnAdmin(t *testing.T) {
 	peers[0].cutOff.Store(true)
 	peers[0].wantRevoke("older", codeUnconfirmed)
 	peers[0].wantRevoke(idOf(older), "ok")
-	peers[1].wantRevoke(idOf(newer), codeUnconfirmed)
 
-	// The advice needs no other node.
+	// That needs no other node.
 	newest := peers[1].create("newest", "admin", 0)
 	peers[1].wantRevoke(idOf(newer), "ok")
 	peers[0].heal()
@@ -200,14 +199,34 @@ func TestTheNewestAdminIsRevokedBesideADeadNode(t *testing.T) {
 	p.wantRevoke("leaked", "ok")
 }
 
-func TestOneOfTwoAdminsWhoRevokeEachOtherAcrossACutStaysUntilThereIsAnother(t *testing.T) {
+func TestNeitherOfTwoAdminsWhoRevokeEachOtherAcrossACutComesBack(t *testing.T) {
+	peers := startPeers(t, 2)
+	older, newer := peers[0].create("older", "admin", 0), peers[0].create("newer", "admin", 0)
+	peers[0].cutOff.Store(true)
+	peers[0].wantRevoke(idOf(older), "ok")
+	peers[1].wantRevoke(idOf(newer), "ok")
+	peers[0].heal()
+	for _, p := range peers {
+		if p.accepts(older) || p.accepts(newer) {
+			t.Errorf("the tokens are %+v", p.byAge())
+		}
+	}
+}
+
+// suspend does what a70e083e did to an admin's token while some node was silent.
+func (p *peer) suspend(token string) {
+	r := p.named(tokenName(idOf(token)))[0]
+	r.Suspended, r.Ballot = time.Now().UTC(), 1
+	p.ring.merge(access.Keyring{Tokens: []access.Record{r}})
+}
+
+func TestTheLastTokenThatAnEarlierReleaseSuspendedStaysUntilThereIsAnother(t *testing.T) {
 	peers := startPeers(t, 2)
 	older, newer, leaked := peers[0].create("older", "admin", 0), peers[0].create("newer", "admin", 0), peers[0].create("leaked", "admin", 0)
 	peers[0].cutOff.Store(true)
 	peers[0].wantRevoke(idOf(older), "ok")
-	peers[1].wantRevoke(idOf(leaked), codeUnconfirmed)
-	peers[1].wantRevoke(idOf(newer), codeUnconfirmed)
-	peers[1].wantRevoke(idOf(leaked), codeUnconfirmed)
+	peers[1].suspend(leaked)
+	peers[1].suspend(newer)
 	peers[0].heal()
 	for _, p := range peers {
 		p.wantRevoke(idOf(newer), codeLastAdmin)
@@ -229,7 +248,7 @@ func TestARotationToABriefAdminBringsNoSuspendedTokenBack(t *testing.T) {
 	p.create("own", "admin", 2*time.Hour)
 	leaked := p.create("leaked", "admin", 0)
 	dead.cutOff.Store(true)
-	p.wantRevoke("leaked", codeUnconfirmed)
+	p.suspend(leaked)
 	dead.heal()
 	p.cfg.Now = func() time.Time { return time.Now().Add(90 * time.Minute) }
 	brief := p.create("brief", "admin", time.Hour)

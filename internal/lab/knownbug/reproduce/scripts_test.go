@@ -21,7 +21,6 @@ var scripts = []script{
 	// Backups.
 
 	// Security.
-	{command: "known-50-revoked-admin-token-revives.py", bug: knownbug.Bug{ID: "known-50", Symptom: verdict, Soak: true}},
 
 	// Crashes, hangs and outages.
 	{command: "surge-3-a-change-of-leader-fails-a-crowd-for-seconds.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-3", Symptom: verdict, Soak: true}},
