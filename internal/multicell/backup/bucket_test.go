@@ -23,7 +23,6 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -59,8 +58,7 @@ func startBucket(t *testing.T, patience time.Duration, meddle meddler) *Bucket {
 // An uploadingFleet is one node. Each of its tables has a row of random bytes at each of its first few positions.
 type uploadingFleet struct {
 	rows, size int
-	version    kv.Version // Of every row.
-	unlisted   bool       // The node refuses to upload.
+	unlisted   bool // The node refuses to upload.
 
 	mu     sync.Mutex
 	tables []string
@@ -94,7 +92,7 @@ func (f *uploadingFleet) Call(_ context.Context, _ string, request, reply any) e
 		if at := step.Bounds.First; f.onStep != nil && f.onStep(step) {
 			reply.Verdict = eval.Missed
 		} else if step.Verb == eval.Read && int(at) < f.rows {
-			row := eval.Keyed{Position: at, Key: []byte("key"), Row: eval.Row{Version: f.version}}
+			row := eval.Keyed{Position: at, Key: []byte("key")}
 			row.Value = make([]byte, f.size+int(at))
 			rand.NewChaCha8([32]byte{byte(at)}).Read(row.Value)
 			reply.Data, reply.Rows, reply.Next = eval.AppendBackedUp(nil, row), 1, &eval.Place{Position: at + 1}

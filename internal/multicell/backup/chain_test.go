@@ -25,11 +25,12 @@ import (
 // A namedFleet has an ID and a clock, which shows a minute for each row.
 type namedFleet struct {
 	*uploadingFleet
-	id string
+	id     string
+	events *[]adminapi.Event
 }
 
 func fleetWithRows(id string, rows int) namedFleet {
-	return namedFleet{&uploadingFleet{tables: []string{"orders"}, rows: rows, size: 10}, id}
+	return namedFleet{&uploadingFleet{tables: []string{"orders"}, rows: rows, size: 10}, id, new([]adminapi.Event)}
 }
 
 func (f namedFleet) Call(ctx context.Context, method string, request, reply any) error {
@@ -38,6 +39,11 @@ func (f namedFleet) Call(ctx context.Context, method string, request, reply any)
 		reply.Fleet, reply.Protocol = f.id, release.Newest
 	case *StepReply:
 		reply.Clock = kv.Timestamp(0).Add(time.Duration(f.rows) * time.Minute)
+	case *adminapi.EventList:
+		reply.Events = *f.events
+	}
+	if method == MethodBegin.Name {
+		*f.events = append(*f.events, adminapi.Event{Action: actionBegan, Subject: request.(Named).Backup})
 	}
 	return f.uploadingFleet.Call(ctx, method, request, reply)
 }
@@ -51,8 +57,10 @@ func addTo(ctx context.Context, store Store, f Fleet) error {
 
 func TestAChainBelongsToOneFleet(t *testing.T) {
 	dir := Folder(t.TempDir())
-	for i, id := range []string{"shop", "", ""} { // A node of an earlier release names none.
-		must(t, addTo(t.Context(), dir, fleetWithRows(id, 1+i)))
+	shop := fleetWithRows("", 0)
+	for _, shop.id = range []string{"shop", "", ""} { // A node of an earlier release names none.
+		shop.rows++
+		must(t, addTo(t.Context(), dir, shop))
 	}
 	if err := addTo(t.Context(), dir, fleetWithRows("spare", 4)); !hasCode(err, CodeOtherFleet) {
 		t.Errorf("another fleet's backup gave %v", err)
@@ -65,16 +73,14 @@ func TestAChainBelongsToOneFleet(t *testing.T) {
 
 func TestAChainThatNamesNoFleetIsTakenOnlyOnEvidence(t *testing.T) {
 	dir := Folder(t.TempDir())
-	spare := func(rows int) namedFleet {
-		f := fleetWithRows("spare", rows)
-		f.version = 1
-		return f
+	shop, spare := fleetWithRows("", 1), fleetWithRows("spare", 2)
+	must(t, addTo(t.Context(), dir, shop))
+	*spare.events = []adminapi.Event{{Action: "backup restore", Subject: (*shop.events)[0].Subject}}
+	if err := addTo(t.Context(), dir, spare); !hasCode(err, CodeOtherFleet) {
+		t.Errorf("a fleet that was restored from the path got %v", err)
 	}
-	must(t, addTo(t.Context(), dir, fleetWithRows("", 1)))
-	if err := addTo(t.Context(), dir, spare(2)); !hasCode(err, CodeOtherFleet) {
-		t.Errorf("a fleet with other versions of the same keys got %v", err)
-	}
-	must(t, addTo(t.Context(), dir, fleetWithRows("shop", 3)))
+	shop.id, shop.rows = "shop", 3
+	must(t, addTo(t.Context(), dir, shop))
 	if m, err := Verify(t.Context(), dir, quiet); err != nil || m.Fleet != "shop" {
 		t.Errorf("the owner's backup is %+v, with the error %v", m, err)
 	}
@@ -89,6 +95,7 @@ func TestAChainThatNamesNoFleetIsTakenOnlyOnEvidence(t *testing.T) {
 		{&follower{gaps: map[string]error{"orders": changefeed.ErrOtherFeed}}, false},
 		{&follower{}, false},
 	} {
+		c.feeds.fleet = shop
 		if err := next.checkOwner(t.Context(), &Manifest{Fleet: "shop"}, c.feeds); hasCode(err, CodeOtherFleet) == c.ours {
 			t.Errorf("case %d gave %v", i, err)
 		}

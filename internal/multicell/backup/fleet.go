@@ -39,8 +39,14 @@ var (
 	MethodAbandonRestore = adminapi.Declare[Claim, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
 
 	// These two only tell the event log. The second is called once the backup is whole.
-	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedBackup).Internal().Begins("backup create")
-	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedBackup).Internal().Logged("backup created")
+	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedBackup).Internal().Begins(actionBegan)
+	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedBackup).Internal().Logged(actionEnded)
+)
+
+// What the event log calls the beginning and the end of a backup.
+const (
+	actionBegan = "backup create"
+	actionEnded = "backup created"
 )
 
 // A Layout says where a fleet's keys are served.
