@@ -40,6 +40,7 @@ type conn struct {
 	router  *router
 	cancel  context.CancelCauseFunc // Closes the connection.
 	batcher *batcher
+	created time.Time
 
 	wrote      atomic.Bool  // Something was sent since the last check for idleness.
 	usedLately atomic.Bool  // Likewise, since makeRoom last examined the connection.

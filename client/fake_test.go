@@ -180,7 +180,7 @@ func (f *fakeCell) dial(_ context.Context, name string) (net.Conn, error) {
 	defer f.mu.Unlock()
 	n := f.nodes[name]
 	if n.dials++; n.dead {
-		return nil, syscall.ECONNREFUSED
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
 	ours, theirs := net.Pipe()
 	n.conns = append(n.conns, ours)

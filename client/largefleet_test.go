@@ -175,12 +175,12 @@ func TestAClientConnectsOnlyToNodesThatItNeeds(t *testing.T) {
 		}
 		want(t, "connections: the seed, a node that knows the cell's routes, and five leaders", f.open.Load(), 7)
 
-		for range 2 * idleTimeout / time.Second {
+		for range (2*idleTimeout + followerSpread) / time.Second {
 			time.Sleep(time.Second)
 			startBurst(t.Context(), table, keys[5*rangesPerCell+10], 1).mustSucceed(t)
 		}
 		synctest.Wait()
-		want(t, "connections while only one leader is used", f.open.Load(), 1)
+		want(t, "connections while only one leader is used: it, and its two followers", f.open.Load(), 3)
 
 		time.Sleep(2*idleTimeout + time.Second)
 		want(t, "connections of an idle client", f.open.Load(), 0)

@@ -25,6 +25,7 @@ type node struct {
 	failingSince time.Time // Zero if the node has answered since its last failure.
 	redialAt     time.Time
 	lastFailure  reason
+	follower     followerState
 }
 
 func (n *node) clearFailure() {

@@ -75,6 +75,10 @@ type router struct {
 	nodes        *nodeSet
 	conns        list.List // Of *conn.
 	lastLookupID wire.CallID
+	followers    *time.Timer    // Runs connectFollowers. It is nil without TLS.
+	followersAt  time.Time      // When it will, or zero.
+	usedNodes    map[*node]bool // See nodesOfUsedRanges.
+	usedNodesAt  time.Time
 }
 
 func newRouter(cfg Config, ids *idSource) *router {
@@ -91,6 +95,9 @@ func newRouter(cfg Config, ids *idSource) *router {
 		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
 
 		watermarks: cfg.Watermarks,
+	}
+	if wire.PinIn(cfg.Token) != "" {
+		r.keepFollowers()
 	}
 	r.runQueue.sample = sampleRunQueue
 	r.spareCalls.New = func() any { return new(call) }
@@ -189,6 +196,7 @@ func (r *router) connect(n *node, now time.Time) *conn {
 		router:  r,
 		cancel:  cancel,
 		batcher: newBatcher(r.created),
+		created: now,
 		node:    n,
 		queues:  map[*rangeQueue]struct{}{},
 		lookups: map[wire.CallID]lookup{},
@@ -196,6 +204,7 @@ func (r *router) connect(n *node, now time.Time) *conn {
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { r.closeIfIdle(c) })
 	c.entry = r.conns.PushBack(c)
 	n.conn = c
+	r.planFollowers(now)
 	hello := wire.Hello{Purpose: wire.ForClient, Token: r.token, CellID: n.cell.id}
 	dial := r.dialVia(n.cell.detour.relay, hello)
 	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n, dial, hello)) })
@@ -235,6 +244,8 @@ func (r *router) connFailed(c *conn, err error) {
 	now := time.Now()
 	n.disconnect()
 	r.nodes.noteFailure(n, err, now)
+	n.follower.noteFailure(err, now.Sub(c.created), now)
+	r.planFollowers(now)
 	if r.nodes.allReject() {
 		r.failAll(n.lastFailure, &done)
 	}
@@ -249,7 +260,8 @@ func (r *router) connFailed(c *conn, err error) {
 	}
 }
 
-// closeIfIdle closes a connection that has sent nothing since the last check, unless calls are waiting for it.
+// closeIfIdle closes a connection that has sent nothing since the last check, unless calls are waiting for it or may soon
+// need it.
 func (r *router) closeIfIdle(c *conn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -259,7 +271,7 @@ func (r *router) closeIfIdle(c *conn) {
 	c.pendingMu.Lock()
 	c.pending.trim()
 	c.unlockPending()
-	if c.wrote.Swap(false) || !c.closeUnlessNeeded() {
+	if c.wrote.Swap(false) || r.nodesOfUsedRanges(time.Now())[c.node] || !c.closeUnlessNeeded() {
 		c.idleTimer.Reset(idleTimeout)
 	}
 }
@@ -285,6 +297,9 @@ func (r *router) close() {
 	var done completions
 	r.mu.Lock()
 	r.closed.Store(true)
+	if r.followers != nil {
+		r.followers.Stop()
+	}
 	r.failAll(reasonClosed, &done)
 	for n := range r.nodes.all {
 		n.disconnect()

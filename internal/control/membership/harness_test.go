@@ -109,6 +109,11 @@ func (f *fleet) tryStart(n *node) error {
 	p := &process{fleet: f, addr: n.Addr, conns: make(chan net.Conn), closed: make(chan struct{}), ended: make(chan struct{})}
 	cfg := n.Config
 	cfg.FS, cfg.Dial = n.disk, p.dial
+	// HTTP/2 would hold a lock while it waits for a pipe, and simulated time would then stand still.
+	cfg.Transport = &http.Transport{
+		DialContext:  func(ctx context.Context, _, addr string) (net.Conn, error) { return p.dial(ctx, addr) },
+		MaxIdleConns: 16, MaxIdleConnsPerHost: 2, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
+	}
 	if n.wrapDisk != nil {
 		cfg.FS = n.wrapDisk(n.disk)
 	}

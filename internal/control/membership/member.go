@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 )
@@ -114,10 +116,14 @@ type Config struct {
 	// Removed, if set, is called once the map shows a removal that an operator has asked this node for.
 	Removed func(context.Context)
 
-	Dir    string        // The data folder, which the caller has locked.
-	FS     vfs.FS        // Nil for the real one.
-	Dial   wire.DialFunc // Nil for TCP.
-	Logger *slog.Logger  // Nil for none.
+	Dir  string        // The data folder, which the caller has locked.
+	FS   vfs.FS        // Nil for the real one.
+	Dial wire.DialFunc // Nil for TCP.
+
+	// Transport carries its calls, and may be shared. Nil for an adminapi.NodeTransport of Dial.
+	Transport http.RoundTripper
+
+	Logger *slog.Logger // Nil for none.
 	Policy placement.Policy
 
 	Now func() time.Time // The machine's wall clock. Nil for the real one.
@@ -258,6 +264,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.Dial == nil {
 		cfg.Dial = wire.DialTCP
+	}
+	if cfg.Transport == nil {
+		cfg.Transport = adminapi.NodeTransport(cfg.Dial)
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)

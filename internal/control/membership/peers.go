@@ -3,7 +3,6 @@ package membership
 import (
 	"context"
 	"iter"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -32,14 +31,7 @@ type peers struct {
 }
 
 func newPeers(cfg Config) *peers {
-	transport := &http.Transport{
-		DialContext:         func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Dial(ctx, addr) },
-		MaxIdleConns:        16,
-		MaxIdleConnsPerHost: 2,
-		IdleConnTimeout:     30 * time.Second,
-		DisableCompression:  true,
-	}
-	return &peers{token: cfg.Token, http: &http.Client{Transport: transport}, join: cfg.Join, news: newSignal()}
+	return &peers{token: cfg.Token, http: &http.Client{Transport: cfg.Transport}, join: cfg.Join, news: newSignal()}
 }
 
 func (p *peers) close() { p.http.CloseIdleConnections() }

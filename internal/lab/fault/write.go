@@ -37,8 +37,13 @@ func (c *conn) TryWrite(p []byte) int {
 	return wire.TryWrite(c.Conn, p)
 }
 
-// NetConn is for wire.Control.
-func (c *conn) NetConn() net.Conn { return c.Conn }
+// NetConn is for wire.Control. It hides the socket while a rule applies, of which the kernel knows nothing.
+func (c *conn) NetConn() net.Conn {
+	if state := c.route.state(); !state.out.clear() || !state.in.clear() {
+		return nil
+	}
+	return c.Conn
+}
 
 // usesLane reports whether writes cannot go straight to the socket. The caller holds mu.
 func (c *conn) usesLane() bool { return c.flushing || c.closed || !c.route.state().out.clear() }

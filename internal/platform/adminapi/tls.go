@@ -45,6 +45,23 @@ func HTTPFor(token string) *http.Client {
 	return client.(*http.Client)
 }
 
+// NodeTransport returns a transport for one node's calls to others. It keeps one HTTP/2 connection to each. With HTTP/1,
+// every call that is slow or given up would cost another handshake, and make a busy node slower still.
+func NodeTransport(dial wire.DialFunc) *http.Transport {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true) // The dial has put any TLS beneath it.
+	return &http.Transport{
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // A dial outlives its call.
+			defer cancel()
+			return dial(ctx, addr)
+		},
+		Protocols: protocols, HTTP2: &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 20 * time.Second},
+		MaxConnsPerHost: 1, DisableCompression: true,
+		IdleConnTimeout: 90 * time.Second, // It outlasts the interval between scrapes, and not a node's patience.
+	}
+}
+
 // newTransport takes the empty pin for a fleet without TLS.
 func newTransport(pin wire.Pin) *http.Transport {
 	transport := &http.Transport{

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -50,10 +52,10 @@ type cellConn struct {
 	roundabout string // The node of a third cell through which new links go, or "".
 }
 
-func newCellConn(ctx context.Context, cfg Config, cell string, totals *[classCount]atomic.Int64) *cellConn {
+func newCellConn(ctx context.Context, cfg Config, cell string, totals *[classCount]atomic.Int64, doubtfulChecks *rate.Limiter) *cellConn {
 	return &cellConn{
 		ctx: ctx, cfg: cfg, cell: cell, totals: totals,
-		links: map[line]*link{}, routeTable: newRouteTable(), checks: checkPace{next: map[line]time.Time{}},
+		links: map[line]*link{}, routeTable: newRouteTable(), checks: checkPace{next: map[line]time.Time{}, doubtful: doubtfulChecks},
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // On a saturated link every node seems overdue. A path check makes up to four TLS handshakes of a few KB each, so checks of
@@ -20,6 +22,10 @@ const (
 	// its cut has healed.
 	checkPause = 5 * time.Second
 
+	// A check is doubtful if the node's machine has acknowledged all that was sent to it. Unless a proxy stands between them,
+	// the node is then only slow. On busy machines all are, so such checks have one budget for all cells.
+	doubtfulCheckEvery = 5 * time.Second
+
 	// After a dial that took slowDial, the link counts as slow for slowFor, or until a dial is quick.
 	slowDial = time.Second
 	slowFor  = time.Minute
@@ -30,6 +36,8 @@ type checkPace struct {
 	running []string           // The addresses that are being checked.
 	next    map[line]time.Time // When each line may be checked again.
 	ended   time.Time          // The last check.
+
+	doubtful *rate.Limiter
 
 	dialed   time.Time // The last dial that succeeded.
 	dialTook time.Duration
@@ -46,11 +54,13 @@ func (c *checkPace) slowness(now time.Time) time.Duration {
 }
 
 // begin reports whether a line may be checked now. If so, end must follow.
-func (c *checkPace) begin(l line, now time.Time) bool {
+func (c *checkPace) begin(l line, isDoubtful func() bool, now time.Time) bool {
 	switch {
 	case now.Before(c.next[l]) || len(c.running) == maxChecks || slices.Contains(c.running, l.addr):
 		return false
 	case c.slowness(now) > 0 && (len(c.running) > 0 || now.Sub(c.ended) < checkPause):
+		return false
+	case isDoubtful() && !c.doubtful.AllowN(now, 1):
 		return false
 	}
 	c.running = append(c.running, l.addr)

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -53,6 +55,8 @@ type Client struct {
 
 	totals [classCount]atomic.Int64 // The bytes of each class that all the cell connections hold.
 
+	doubtfulChecks *rate.Limiter // They share this too.
+
 	mu        sync.Mutex
 	cellConns map[string]*cellConn
 }
@@ -68,7 +72,7 @@ func New(ctx context.Context, cfg Config) *Client {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Client{ctx: ctx, cfg: cfg, cellConns: map[string]*cellConn{}}
+	return &Client{ctx: ctx, cfg: cfg, cellConns: map[string]*cellConn{}, doubtfulChecks: rate.NewLimiter(rate.Every(doubtfulCheckEvery), maxChecks)}
 }
 
 // Exec implements actor.World. A command that ends without an answer is
@@ -109,7 +113,7 @@ func (c *Client) cellConn(cell string) *cellConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cellConns[cell] == nil {
-		c.cellConns[cell] = newCellConn(c.ctx, c.cfg, cell, &c.totals)
+		c.cellConns[cell] = newCellConn(c.ctx, c.cfg, cell, &c.totals, c.doubtfulChecks)
 	}
 	return c.cellConns[cell]
 }

@@ -89,6 +89,9 @@ func (o *cellConn) dial(ctx context.Context, addr, relay string, hello wire.Hell
 // serve carries a link's traffic over an open connection, until either ends.
 func (o *cellConn) serve(ctx context.Context, k *link, conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
+	o.mu.Lock()
+	k.conn = conn
+	o.mu.Unlock()
 	var writer sync.WaitGroup
 	writer.Go(func() { o.fail(k, o.write(ctx, k, pacing.Wrap(conn, wire.Socket(conn)))) })
 	o.fail(k, o.read(k, conn))

@@ -1,8 +1,11 @@
 package rangeclient
 
 import (
+	"net"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -38,7 +41,8 @@ type line struct {
 // A link is one connection on a line, from before it is dialled.
 type link struct {
 	line
-	relay  string // The address of the node that relays the connection, or "" if it is direct.
+	relay  string   // The address of the node that relays the connection, or "" if it is direct.
+	conn   net.Conn // Nil until it is open.
 	cancel func()
 	wake   chan struct{} // Tells the writer that there is work.
 	failed time.Time     // Zero until it has ended.
@@ -119,6 +123,17 @@ func (k *link) quietFor(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(later(k.heard, k.pinged)) - k.roundTrip - pingAfter
+}
+
+// reachesMachine reports whether the kernel knows that a direct link's ping has arrived. k may be nil.
+func (k *link) reachesMachine() (known bool) {
+	if k != nil && k.failed.IsZero() && k.relay == "" && !k.pingLeft.IsZero() {
+		wire.Control(k.conn, func(fd int) {
+			unacknowledged, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+			known = err == nil && unacknowledged == 0
+		})
+	}
+	return known
 }
 
 // backlogged reports whether answers are queueing on a bulk connection, behind a frame that is still moving. A command

@@ -52,7 +52,7 @@ type path struct {
 
 // checkPath starts a path check for a line, unless it must wait its turn. The caller holds o.mu.
 func (o *cellConn) checkPath(l line, now time.Time) {
-	if o.cfg.Relays == nil || !o.checks.begin(l, now) {
+	if o.cfg.Relays == nil || !o.checks.begin(l, o.links[l].reachesMachine, now) {
 		return
 	}
 	hello, slowness, neighbors := o.hello(), o.checks.slowness(now), o.routeTable.seeds

@@ -2,13 +2,17 @@ package rangeclient
 
 import (
 	"context"
+	"io"
 	"net"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 func TestCommandsGoAroundACutLinkUntilItHeals(t *testing.T) {
@@ -100,6 +104,47 @@ func TestASlowNodeIsNotACutLink(t *testing.T) {
 			}
 		})
 	})
+}
+
+// On busy machines every node is overdue at once. The sockets are real, because it is the kernel that tells this from a cut.
+func TestNodesThatAreOnlySlowGetFewPathChecks(t *testing.T) {
+	const cells = 20
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				wire.ReadHello(conn)
+				conn.Write(wire.Frame(wire.KindWelcome, nil))
+				io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
+	c := New(t.Context(), Config{
+		Resolve: func(string) (string, []string) { return "id", []string{listener.Addr().String()} },
+		Relays:  func() []string { return nil },
+	})
+	began := time.Now()
+	var calls sync.WaitGroup
+	for cell := range cells {
+		calls.Add(1)
+		c.Exec(strconv.Itoa(cell), kv.Internal(kv.Control, 7, 0, nil), 5*checkPathAfter, func(kv.Result) { calls.Done() })
+	}
+	calls.Wait()
+
+	checked := 0
+	for _, o := range c.cellConns {
+		o.mu.Lock()
+		checked += min(1, len(o.checks.running)+len(o.checks.next))
+		o.mu.Unlock()
+	}
+	if budget := maxChecks + int(time.Since(began)/doubtfulCheckEvery); checked > budget {
+		t.Errorf("the paths to %d cells were checked, with a budget of %d", checked, budget)
+	}
 }
 
 // Several nodes have just restarted. Their handshakes share a link on which one alone takes 200 ms, and answers wait in its queue.

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -27,7 +26,6 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/mapsync"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
-	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A Cell is the node's own.
@@ -84,8 +82,8 @@ type Config struct {
 	// BackupStorage has the scheme and host of each service to which the role backup may have this node upload.
 	BackupStorage []string
 
-	Dial  wire.DialFunc
-	Token string
+	Transport http.RoundTripper // For its calls to other nodes.
+	Token     string
 
 	Member adminapi.FleetMember // Keeps calls within the node's fleet. Nil for no such check.
 }
@@ -112,11 +110,7 @@ func New(cfg Config) *Server {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	transport := &http.Transport{
-		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Dial(ctx, addr) },
-		IdleConnTimeout: 30 * time.Second,
-	}
-	client := adminapi.WithinFleet(&http.Client{Transport: transport}, cfg.Member)
+	client := adminapi.WithinFleet(&http.Client{Transport: cfg.Transport}, cfg.Member)
 	return &Server{cfg: cfg, http: client, lastSeen: map[string]adminapi.Status{}}
 }
 

@@ -48,7 +48,8 @@ type listeners struct {
 
 	versionWarned atomic.Int64 // See warnOfVersion.
 
-	bareDial   wire.DialFunc // Without the node's certificate.
+	bareDial   wire.DialFunc     // Without the node's certificate.
+	calls      http.RoundTripper // For the node's admin calls to others.
 	forwarders *forwarders
 	operator   *adminserver.Server
 

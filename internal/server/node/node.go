@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/control/membership"
 	"github.com/cellstone/cellstone/internal/jobs/runner"
 	"github.com/cellstone/cellstone/internal/lab/fault"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/proc/exithelper"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -82,10 +83,11 @@ func Run(ctx context.Context, cfg Config) error {
 		}()
 	}()
 	plane.wall = wall
+	listeners.calls = adminapi.NodeTransport(listeners.dial)
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool, Machine: cfg.machine,
 		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: listeners.shutOut,
-		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
+		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Transport: listeners.calls, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
 		Checkpoints: checkpointsIn(fs, cfg), CheckRemoval: listeners.checkRemoval, Stolen: stolenTime,
 	}, plane)
 	if err != nil {

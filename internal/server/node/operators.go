@@ -18,7 +18,7 @@ import (
 func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *rangeclient.Client
 	listener := adminserver.New(adminserver.Config{
-		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
+		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Transport: d.calls, Token: d.cfg.Access.NodeSecret,
 		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member, PinImage: d.pinImage,
 		ShutOutCell: d.credentialManager.ShutOutCell, Revocations: d.credentialManager.Revocations, JobPolicy: d.credentialManager.JobPolicy,
 		BackupStorage: d.cfg.BackupStorage,

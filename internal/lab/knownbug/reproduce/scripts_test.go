@@ -23,9 +23,7 @@ var scripts = []script{
 	// Security.
 
 	// Crashes, hangs and outages.
-	{command: "surge-3-a-change-of-leader-fails-a-crowd-for-seconds.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-3", Symptom: verdict, Soak: true}},
 	{command: "surge-4-short-stalls-start-a-storm-of-refusals-in-the-client.py", bug: knownbug.Bug{ID: "surge-4", Symptom: verdict, Soak: true, ByChance: true}},
-	{command: "surge-5-one-scrape-of-every-node-starts-a-storm-of-handshakes.py", load: "shoppers", bug: knownbug.Bug{ID: "surge-5", Symptom: verdict, Soak: true}},
 	{command: "shown-9-delete-log-fills-the-disks.py", bug: knownbug.Bug{ID: "shown-9", Symptom: verdict, Soak: true}},
 	{command: "store-8-deletes-on-a-full-disk-close-the-cell-for-good.py", bug: knownbug.Bug{ID: "store-8", Symptom: verdict, Soak: true}},
 	{command: "shown-20-full-disk-never-trims-its-feed.py", bug: knownbug.Bug{ID: "shown-20", Symptom: verdict, Soak: true}},

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A cell with TLS serves a light load from 4,000 Go clients, whose calls have a deadline of 1 s. Its leader is stopped in the
-planned way. No call should fail. The control sends the same load from 20 clients.
+"""A cell with TLS serves a light load from 4,000 Go clients, whose calls have a deadline of 1 s. Its nodes are restarted one
+by one as the manual says, the leader first. No call should fail. The control sends the same load from 20 clients.
 """
 
 import time
@@ -14,7 +14,7 @@ CLIENTS, RATE = 20 if CONTROL else 4000, 3200
 def scene() -> Verdict:
     f = LoadedFleet()
     f.up(1, small=False, more=["--tls"])
-    load = Shoppers(f, [f.busiest()])  # A client closes unused connections within a minute, and so ends in this same state.
+    load = Shoppers(f, [f.busiest()])
     load.tell("rate", RATE)
     for step in range(1, 21):  # Slowly, so that their arrival is no storm.
         load.tell("clients", max(1, CLIENTS * step // 20))
@@ -27,12 +27,17 @@ def scene() -> Verdict:
 
     leader = until(90, "a calm cell", calm_leader)
     opened = connections_opened()
-    f.spawn("dev stop", leader)
-    after = load.watch(8, "after:")
+    began = time.time()
+    for node in sorted(f.addrs, key=lambda name: name != leader):
+        for command in "node wait", "dev stop", "dev restart", "node wait":
+            f.must(command, node)
+        say(f"{node} is back after {time.time() - began:.1f} s:", load.since(began))
+    load.watch(20, "while leaders return:")
+    after = load.since(began)
     say(connections_opened() - opened, "connections were opened")
     if after.late_ms > 3000:
         raise NoScene(f"the load itself was {after.late_ms} ms late")
-    return after.failed > 10, f"expected no failed call when the leader of {CLIENTS} clients went; {after.failed} failed: {after.errors}"
+    return after.failed > 0, f"expected no failed call of {CLIENTS} clients; {after.failed} failed: {after.errors}"
 
 
 judge(scene)
