@@ -20,6 +20,9 @@ const (
 
 	// handshakePatience is how long a caller may wait for its turn. Most have given up by then.
 	handshakePatience = 10 * time.Second
+
+	// A crowd is arriving while so many callers have come within a second.
+	crowdOfCallers = 20
 )
 
 // A handshakeGate lets callers' TLS handshakes do their arithmetic one at a time, with pauses, so that a crowd of new
@@ -30,12 +33,25 @@ type handshakeGate struct {
 	taken   bool
 	waiting list.List // Of channels, each of which is closed to give its caller the turn.
 	paidAt  time.Time // When the handshakes so far will be within their share.
+
+	arrivals [crowdOfCallers]time.Time // The latest, as a ring.
+	oldest   int
+}
+
+// CrowdIsArriving reports whether many callers are making their handshakes.
+func (w *Manager) CrowdIsArriving() bool { return w.handshakes.isCrowded() }
+
+func (g *handshakeGate) isCrowded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waiting.Len() >= crowdOfCallers || time.Since(g.arrivals[g.oldest]) < time.Second
 }
 
 // enter waits for a turn, and returns the function that ends it.
 func (g *handshakeGate) enter(ctx context.Context) (leave func(), err error) {
 	turn := make(chan struct{})
 	g.mu.Lock()
+	g.arrivals[g.oldest], g.oldest = time.Now(), (g.oldest+1)%crowdOfCallers
 	place := g.waiting.PushBack(turn)
 	if !g.taken {
 		g.passTurn()

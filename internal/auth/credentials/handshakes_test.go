@@ -46,3 +46,20 @@ func TestAFloodOfHandshakesTakesItsShareAndStillCompletesThem(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdIsArrivingUntilItsHandshakesAreDone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var gate handshakeGate
+		arrive := func(every time.Duration) bool {
+			for range 100 {
+				time.Sleep(every)
+				leave, _ := gate.enter(t.Context())
+				leave()
+			}
+			return gate.isCrowded()
+		}
+		if gate.isCrowded() || !arrive(10*time.Millisecond) || arrive(200*time.Millisecond) {
+			t.Error("want a crowd at 100 callers a second, and none at 5 or before the first")
+		}
+	})
+}

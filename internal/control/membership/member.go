@@ -120,6 +120,9 @@ type Config struct {
 	FS   vfs.FS        // Nil for the real one.
 	Dial wire.DialFunc // Nil for TCP.
 
+	// ClientsAreReturning, if set, reports whether the node's clients have yet to connect again after its start.
+	ClientsAreReturning func() bool
+
 	// Transport carries its calls, and may be shared. Nil for an adminapi.NodeTransport of Dial.
 	Transport http.RoundTripper
 

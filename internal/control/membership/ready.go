@@ -42,5 +42,8 @@ func (m *Member) readiness(ctx context.Context, _ none) (adminapi.Readiness, err
 	for _, id := range together {
 		readiness.WaitsFor = cmp.Or(readiness.WaitsFor, controller.Unready(current, id, reports))
 	}
+	if returning := m.cfg.ClientsAreReturning; readiness.WaitsFor == "" && returning != nil && returning() {
+		readiness.WaitsFor = "clients are still connecting to " + m.cfg.Name // The next stop may make it their leader.
+	}
 	return readiness, nil
 }

@@ -39,6 +39,7 @@ type listeners struct {
 	server atomic.Pointer[http.Server]
 
 	cfg               Config
+	began             time.Time
 	plane             *plane
 	member            *membership.Member
 	credentialManager *credentials.Manager
@@ -55,6 +56,11 @@ type listeners struct {
 
 	// These are for the HTTP requests that are not the gateway's: those that only an admin may make, and the others.
 	operatorMemory, adminMemory *fairshare.Budget
+}
+
+// clientsAreReturning is true only in a node's first minute, since some clients connect for each call.
+func (d *listeners) clientsAreReturning() bool {
+	return time.Since(d.began) < time.Minute && d.credentialManager.CrowdIsArriving()
 }
 
 // serve accepts connections until ctx ends, and returns once all are closed.

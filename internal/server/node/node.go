@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, asWritten(cfg.Listen, listener.Addr()))
 
 	cfg.Policy.InFleet = cfg.inFleet()
-	listeners := &listeners{cfg: cfg, bareDial: dial}
+	listeners := &listeners{cfg: cfg, bareDial: dial, began: time.Now()}
 	closeDNS, err := listeners.openDNS()
 	if err != nil {
 		return err
@@ -89,6 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: listeners.shutOut,
 		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Transport: listeners.calls, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
 		Checkpoints: checkpointsIn(fs, cfg), CheckRemoval: listeners.checkRemoval, Stolen: stolenTime,
+		ClientsAreReturning: listeners.clientsAreReturning,
 	}, plane)
 	if err != nil {
 		return classify(err)
