@@ -71,22 +71,40 @@ func (im *importer) put(row rowfile.Row) {
 		ops = slices.Insert(ops, 0, client.Check(row.Key, client.IfBefore(row.Expires)))
 	}
 	im.Table.Start(im.ctx, ops, im.options, func(result client.Result, err error) {
-		unmet := errors.Is(err, client.ErrConditionFailed)
-		if unmet && result.FailedOp < len(ops)-1 {
-			im.Counts.Expired.Add(1)
-		} else if err == nil {
-			im.Counts.Copied.Add(1)
-		} else if unmet {
-			im.Counts.Kept.Add(1)
-		} else if after, ok := retryAfter(err); ok && im.window.mayRetry() {
-			time.AfterFunc(after, func() { im.put(row) })
-			return
-		} else {
-			im.window.fail(row, err)
+		if !im.IfAbsent || !isDiskFull(err) {
+			im.settle(row, began, len(ops), result, err)
 			return
 		}
-		im.window.finish(row, result.Cell, began, time.Since(began))
+		// A write whose condition fails keeps the value that it found, for a retry. A read needs no room for that.
+		checks := append(slices.Clip(ops[:len(ops)-1]), client.Check(row.Key, im.condition))
+		im.Table.Start(im.ctx, checks, im.options, func(checked client.Result, checkErr error) {
+			im.settle(row, began, len(ops), checked, cmp.Or(checkErr, err))
+		})
 	})
+}
+
+// settle takes the outcome of a row's request, which had so many operations.
+func (im *importer) settle(row rowfile.Row, began time.Time, ops int, result client.Result, err error) {
+	unmet := errors.Is(err, client.ErrConditionFailed)
+	if unmet && result.FailedOp < ops-1 {
+		im.Counts.Expired.Add(1)
+	} else if err == nil {
+		im.Counts.Copied.Add(1)
+	} else if unmet {
+		im.Counts.Kept.Add(1)
+	} else if after, ok := retryAfter(err); ok && im.window.mayRetry() {
+		time.AfterFunc(after, func() { im.put(row) })
+		return
+	} else {
+		im.window.fail(row, err)
+		return
+	}
+	im.window.finish(row, result.Cell, began, time.Since(began))
+}
+
+func isDiskFull(err error) bool {
+	failure, ok := errors.AsType[*client.Error](err)
+	return ok && failure.Outcome == client.ErrRefused && failure.Code == kv.DiskFull.String()
 }
 
 // retryAfter returns when to repeat a write that was refused for load.

@@ -128,7 +128,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 			return page, w.errNoHome()
 		}
 	}
-	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial, Uncertain: uncertain}
+	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial, LacksRemoved: answer.LacksRemoved, Uncertain: uncertain}
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}

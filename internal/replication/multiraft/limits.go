@@ -35,6 +35,9 @@ func (h *Host) Backlog() (size uint64) {
 	return size
 }
 
+// backlogCutWhenFull leaves a full node, by default, 3% of its disk for standbys. To drop less would cost a backfill for little gain.
+const backlogCutWhenFull = 8
+
 // reviewBacklog decides what the node's heartbeats say about backlogs.
 //
 // A backlog is replicated state, so only a range's leader can drop it, and this node leads only some of its ranges.
@@ -43,6 +46,9 @@ func (h *Host) Backlog() (size uint64) {
 // then. Until the total is over the limit there is no share, so a few busy ranges may use the room of the idle ones.
 func (h *Host) reviewBacklog() {
 	limit := h.config.NodeBacklogSize
+	if h.fitness.space != Roomy { // A standby that is down must not stop its home's writes.
+		limit /= backlogCutWhenFull
+	}
 	if limit == 0 || h.Backlog() <= limit {
 		h.fitness.backlogShare = 0
 		return

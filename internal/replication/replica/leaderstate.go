@@ -173,7 +173,7 @@ func (t *leaderState) tick() {
 	t.releaseHeld()
 	t.watchDisk()
 	t.watchCommits()
-	t.sweep = t.eval != nil && t.eval.SweepDue() && t.maySweep()
+	t.sweep = t.eval != nil && t.sweepDue() && t.maySweep()
 	t.move()
 	t.committed = r.raft.BasicStatus().GetCommit()
 }
@@ -220,7 +220,7 @@ func (r *Replica) Chores() {
 	t.eval.Begin(r.env.Host.Time())
 	t.eval.SetBacklogShare(t.backlogShare())
 	t.reviewWarmth()
-	if t.eval.SweepDue() {
+	if t.sweepDue() {
 		t.stir()
 	}
 	if r.drain(); r.leaderState == t && t.successor == 0 && !t.livesOnReserve() {

@@ -80,15 +80,15 @@ func (r *Replica) Unstored() uint64 {
 	return r.log.Weight(r.stored)
 }
 
-// BacklogSize returns the bytes that the range keeps for its standby, and could drop.
-func (r *Replica) Backlog() uint64 { return r.state.Meta.Span.BacklogSize() }
+// Backlog returns the bytes that the range keeps for its standby, and could drop. They include its delete log.
+func (r *Replica) Backlog() uint64 { return r.state.Meta.Span.KeptForStandby() }
 
 // hasInheritedBacklog reports whether most of the backlog is from before the range's last split, or the replica's start.
 // Both sides of a split keep the whole backlog. If that had made the range too large, they would go on splitting for as
 // long as their standby is behind, and each split would hold up its stream. See journal/3883.
 func (r *Replica) hasInheritedBacklog() bool {
 	written := r.state.Meta.Span.Backlog.Written
-	return written >= r.writtenAtSplit && r.Backlog() > 2*(written-r.writtenAtSplit)
+	return written >= r.writtenAtSplit && r.state.Meta.Span.BacklogSize() > 2*(written-r.writtenAtSplit)
 }
 
 // backlogShare returns the least share that any of the range's nodes is asking for, or zero if none is. A node that is

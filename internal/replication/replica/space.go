@@ -143,18 +143,21 @@ const (
 	entryWeight = 256
 )
 
-// reviewThrift runs before each batch.
+// reviewThrift runs before each batch, and before each look at what the sweep has to do.
 func (t *leaderState) reviewThrift() {
 	r := t.replica
 	isDepleted := func(id cell.ReplicaID) bool { return r.env.Peers.Up(id.Node()) && r.env.Peers.Peer(id.Node()).Depleted }
-	t.thrift = eval.Free
-	if t.livesOnReserve() {
-		t.thrift = eval.Sparing
-	}
-	if t.thrift == eval.Free || !slices.ContainsFunc(r.state.Range.Voters(), isDepleted) {
-		t.rationSpent = 0
-	} else if t.rationSpent >= ration {
-		t.thrift = eval.Refusing
+	switch {
+	case !t.livesOnReserve():
+		t.thrift, t.rationSpent = eval.Free, 0
+	case slices.ContainsFunc(r.state.Range.Voters(), isDepleted):
+		if t.thrift = eval.Stalled; t.rationSpent >= ration {
+			t.thrift = eval.Refusing
+		}
+	case !r.env.Host.HasRoomToCompact():
+		t.thrift, t.rationSpent = eval.Stalled, 0
+	default:
+		t.thrift, t.rationSpent = eval.Sparing, 0
 	}
 	t.eval.SetThrift(t.thrift)
 }

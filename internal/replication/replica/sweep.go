@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
 
 // A leader sweeps one page at each tick. Between ticks, the node's leaders take turns at further pages, which get up to a
 // quarter of the event loop's time while no client needs it. A leader that is asleep wakes for the keys that it has scheduled.
@@ -15,7 +19,16 @@ const (
 const StaleExpiryIndex = "the expiry index disagrees with some rows, which is a bug; no live key was deleted"
 
 // maySweep reports whether the range can afford a sweep's entries, and is known to be the right one to write them.
-func (t *leaderState) maySweep() bool { return !t.exhausted() && !t.replica.lacksMappedGeneration() }
+// Exhausted disks do not stop it, since nothing else could free them.
+func (t *leaderState) maySweep() bool {
+	return (t.thrift != eval.Refusing || t.exempt()) && !t.replica.lacksMappedGeneration()
+}
+
+// sweepDue reports whether the sweep has work, with the room that the disks now have.
+func (t *leaderState) sweepDue() bool {
+	t.reviewThrift()
+	return t.eval.SweepDue()
+}
 
 // nextHurriedSweep returns when the leader next wants a hurried page, or Never.
 func (t *leaderState) nextHurriedSweep() time.Duration {

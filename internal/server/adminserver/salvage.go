@@ -61,6 +61,7 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 		})
 	}
 	page.Uncertain = page.Uncertain || found.Uncertain
+	page.LacksRemoved = found.LacksRemoved
 	if page.Partial = found.Partial; found.Next != nil {
 		page.Next, err = json.Marshal(found.Next)
 	}

@@ -1,10 +1,13 @@
 package redis
 
+import "slices"
+
 // A range stores its whole answer to a request that writes, in case the request is repeated. So a GET that shared a
 // batch with a write would put its value on every disk. Such units go in batches of their own.
 //
 // Pipelines that alternate between the two would then take a round trip for each command, and all of a tag's clients would
 // wait for those. So a lane that is backed up mixes what it cannot pass over, unless it has just read a large value.
+// The range bounds what that stores: it refuses such a batch, which is then run in parts.
 
 const (
 	// largeValue is where a round trip for each read costs about as much as storing the values would.
@@ -36,9 +39,16 @@ func (u *unit) use() (found use) {
 	return found
 }
 
+// readsValues reports whether any of a batch's units only reads values.
+func (b batch) readsValues() bool {
+	return slices.ContainsFunc(b, func(u *unit) bool { return u.use() == readsValues })
+}
+
 // A readHistory is what a lane's batches have read since it was last empty.
 type readHistory struct {
 	any, large bool
+
+	diskFull bool // The last write that it tried was refused for lack of space, in a batch that read no value.
 }
 
 // note takes the size of the largest value that a batch has read.

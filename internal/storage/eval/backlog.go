@@ -192,21 +192,36 @@ func (s *Span) BacklogSize() uint64 {
 	return s.Backlog.Size()
 }
 
-// SetBacklogShare lowers the limit on the backlog, for as long as one of the range's nodes keeps too much for all its
-// ranges together. Zero restores Limits.BacklogSize.
-func (e *Evaluator) SetBacklogShare(share uint64) { e.backlogShare = share }
-
-// overBacklogShare reports whether the range must drop its backlog, even if nothing more is written to it.
-func (e *Evaluator) overBacklogShare() bool {
-	return e.backlogShare != 0 && e.batch.Meta.Span.BacklogSize() > e.backlogShare
+// KeptForStandby adds a home's delete log to its BacklogSize.
+func (s *Span) KeptForStandby() uint64 {
+	if s.Role.Mode != Home {
+		return s.BacklogSize()
+	}
+	return s.BacklogSize() + s.DeleteLog.Size()
 }
 
-// enforceBacklogShare runs as each batch is sealed.
+// SetBacklogShare limits KeptForStandby, for as long as one of the range's nodes keeps too much for all its
+// ranges together. Zero leaves only Limits.BacklogSize.
+func (e *Evaluator) SetBacklogShare(share uint64) { e.backlogShare = share }
+
+// overBacklogShare reports whether the range must drop its backlog or its delete log, even if nothing more is written to it.
+func (e *Evaluator) overBacklogShare() bool {
+	return e.backlogShare != 0 && e.batch.Meta.Span.KeptForStandby() > e.backlogShare
+}
+
+// enforceBacklogShare runs as each batch is sealed. The backlog gives way first, since a salvage can do without it. But a small
+// one that a backfill or a keeper still needs is not dropped for a larger delete log, or that backfill might never end.
 func (e *Evaluator) enforceBacklogShare() {
 	if !e.overBacklogShare() {
 		return
 	}
-	e.dropSlowest()
+	span := &e.batch.Meta.Span
+	deletes, needed := span.KeptForStandby()-span.BacklogSize(), span.Backlog.slowest() != nil || span.Backlog.kept()
+	if deletes > span.BacklogSize() && (needed || deletes > e.backlogShare) {
+		e.dropDeleteLog()
+	} else {
+		e.dropSlowest()
+	}
 	e.stamp = true
 }
 

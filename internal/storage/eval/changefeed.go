@@ -216,7 +216,7 @@ func (e *Evaluator) feedLogSize() uint64 {
 func (e *Evaluator) feedUpkeepDue() bool {
 	_, newer := e.newerFeedSettings()
 	due := newer || e.feedIsUnopened() || e.feedLogs != nil && e.feedLogs.TrimDue(e.batch.Meta.Time, e.feedLogSize())
-	return due && e.mayDeleteRows()
+	return due && e.maySweepRows()
 }
 
 // keepUpFeed is the feed's part of a sweep.

@@ -7,10 +7,12 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // When a backlog overflows, the rows stand in for its entries in a salvage. But a delete leaves no row, and neither does
-// a write that has been deleted or has expired. So a home also keeps those in a delete log, which no overflow trims.
+// a write that has been deleted or has expired. So a home also keeps those in a delete log, which outlasts the backlog.
+// It gives way only when it is itself too large for its nodes' disks, and a salvage then says so.
 //
 // The log is ordered by position, like the rows, so a split moves none of it. It has two slots. One fills while the
 // standby catches up with the other, which is then cleared as a whole.
@@ -28,6 +30,7 @@ type DeleteLog struct {
 
 	Slot   int                     // The one that is filling.
 	Newest [DeleteSlots]kv.Version // It bounds the versions in each. Zero is for an empty one.
+	Bytes  [DeleteSlots]uint64     // About the size of each. What was logged before protocol 15 is not counted.
 }
 
 // DeleteLogEffects are what an entry does to the delete log: first what it clears, then what it adds.
@@ -100,12 +103,28 @@ func (l *DeleteLog) trim(floor kv.Version, effects *DeleteLogEffects) {
 	l.Floor = floor
 	for slot, newest := range l.Newest {
 		if newest != 0 && newest <= floor {
-			l.Newest[slot], effects.Clear[slot] = 0, true
+			l.Newest[slot], l.Bytes[slot], effects.Clear[slot] = 0, 0, true
 		}
 	}
 	if other := 1 - l.Slot; l.Newest[other] == 0 && l.Newest[l.Slot] != 0 {
 		l.Slot = other
 	}
+}
+
+// Size estimates the bytes that the log holds.
+func (l *DeleteLog) Size() uint64 { return l.Bytes[0] + l.Bytes[1] }
+
+// Halved returns the log of either side of a split, which divides it as it does the rows.
+func (l DeleteLog) Halved() DeleteLog {
+	l.Bytes = [DeleteSlots]uint64{l.Bytes[0] / 2, l.Bytes[1] / 2}
+	return l
+}
+
+// dropDeleteLog empties the log, which goes on from the present clock.
+func (e *Evaluator) dropDeleteLog() {
+	log := &e.batch.Meta.Span.DeleteLog
+	log.trim(max(log.Floor, e.batch.Meta.Clock), &e.batch.DeleteLog)
+	e.stamp = true
 }
 
 // deleteLogLags reports whether every copy that may be the standby has come further than the log's floor. The backlog's
@@ -177,8 +196,14 @@ func (e *Evaluator) logGone(p keyspace.Position, key []byte, row Row) {
 
 // sealDeleteLog runs once the entry has its clock.
 func (e *Evaluator) sealDeleteLog() {
-	if log := &e.batch.Meta.Span.DeleteLog; e.batch.DeleteLog.Add {
-		log.Newest[log.Slot] = e.batch.Meta.Clock
+	if !e.batch.DeleteLog.Add {
+		return
+	}
+	log := &e.batch.Meta.Span.DeleteLog
+	if log.Newest[log.Slot] = e.batch.Meta.Clock; release.IsActive(release.Protocol15) {
+		for c := range e.batch.LoggedDeletes() {
+			log.Bytes[log.Slot] += uint64(changeSize(c.Key, c.Row.Value))
+		}
 	}
 }
 
@@ -187,18 +212,22 @@ const (
 	deleteLogSecondSlot = 1 << iota
 	deleteLogHasFirst
 	deleteLogHasSecond
+	deleteLogHasSizes
 	deleteLogFlags = 1<<iota - 1
 )
 
 // appendDeleteLog writes the versions as differences, because they are close to the backlog's floor.
 func appendDeleteLog(b []byte, l *DeleteLog, o *Backlog) []byte {
 	b = codec.AppendUint(b, codec.Flag(l.Slot == 1, deleteLogSecondSlot)|
-		codec.Flag(l.Newest[0] != 0, deleteLogHasFirst)|codec.Flag(l.Newest[1] != 0, deleteLogHasSecond))
+		codec.Flag(l.Newest[0] != 0, deleteLogHasFirst)|codec.Flag(l.Newest[1] != 0, deleteLogHasSecond)|codec.Flag(l.Size() != 0, deleteLogHasSizes))
 	b = codec.AppendInt(b, l.Floor-o.Floor)
 	for _, newest := range l.Newest {
 		if newest != 0 {
 			b = codec.AppendInt(b, newest-o.Floor)
 		}
+	}
+	if l.Size() != 0 {
+		b = codec.AppendUint(codec.AppendUint(b, l.Bytes[0]), l.Bytes[1])
 	}
 	return b
 }
@@ -210,6 +239,9 @@ func readDeleteLog(r *codec.Reader, o *Backlog) DeleteLog {
 		if flags&(deleteLogHasFirst<<slot) != 0 {
 			l.Newest[slot] = o.Floor + kv.Version(r.Int())
 		}
+	}
+	if flags&deleteLogHasSizes != 0 {
+		l.Bytes = [DeleteSlots]uint64{r.Uint(), r.Uint()}
 	}
 	return l
 }

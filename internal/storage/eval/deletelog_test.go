@@ -14,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -364,5 +365,46 @@ func TestDeleteLogFormatIsStable(t *testing.T) {
 	var back eval.Effects
 	if err := back.Parse(encoded); err != nil || !reflect.DeepEqual(back, effects) {
 		t.Errorf("read back as %+v, with error %v", back, err)
+	}
+}
+
+func TestADeleteLogGivesWayOnlyAfterTheBacklogAndTheSalvageSaysSo(t *testing.T) {
+	release.Advance(release.Stage{Active: release.Protocol15})
+	const size, share = 10 << 10, 100 << 10
+	for sessions, lacks := range map[int]bool{8: false, 40: true} {
+		r := newHome(t, standbyCopy)
+		cut := r.state.Meta.Clock
+		for i := range sessions {
+			r.batch(command(hold(fmt.Sprint("session-", i), strings.Repeat("x", size))))
+			r.leader.SetBacklogShare(share)
+			r.sweepExpired()
+			if logged := len(r.logged()) * size; logged > share+size {
+				t.Fatalf("after %d sessions, the log has %d bytes", i, logged)
+			}
+		}
+		writes, _ := r.dropped(eval.Salvage{Cut: cut})
+		answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy, Cut: cut}})
+		if !answer.Partial || answer.LacksRemoved != lacks || answer.LacksDeletes != lacks || (len(writes) < sessions) != lacks {
+			t.Errorf("of %d sessions, the salvage lists %d, and lacks removed keys: %v", sessions, len(writes), answer.LacksRemoved)
+		}
+	}
+}
+
+func TestTheSweepOfExhaustedDisksMovesNoValueToTheDeleteLog(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	cut := r.state.Meta.Clock
+	r.batch(command(hold("session", "v")))
+	r.overflow()
+	r.leader.SetThrift(eval.Stalled)
+	if r.sweepExpired(); len(r.expiring()) != 1 {
+		t.Fatal("a row was swept with no room to compact it away")
+	}
+	r.leader.SetThrift(eval.Sparing)
+	if r.sweepExpired(); len(r.expiring())+len(r.logged()) > 0 {
+		t.Errorf("the range still has %q, and its log %q", r.expiring(), r.logged())
+	}
+	r.dropped(eval.Salvage{Cut: cut})
+	if answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy, Cut: cut}}); !answer.LacksRemoved {
+		t.Error("the salvage does not say that it lacks the session")
 	}
 }

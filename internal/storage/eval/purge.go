@@ -8,7 +8,7 @@ import (
 
 func (e *Evaluator) purgeDue() bool {
 	span := &e.batch.Meta.Span
-	return span.Purge.Pending && span.PurgedAt == 0 && e.mayDeleteRows()
+	return span.Purge.Pending && span.PurgedAt == 0 && e.maySweepRows()
 }
 
 // purged reports whether the keys are gone from the range, and from every copy that could take its place.

@@ -50,6 +50,9 @@ type Salvaged struct {
 
 	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the new home has, and kept no record of that.
 
+	// LacksRemoved says that it no longer has some of the values that it wrote after the cut, and then deleted or let expire.
+	LacksRemoved bool `json:",omitempty"`
+
 	// These are for a page of the backlog.
 	Torn bool          `json:",omitempty"` // It ends within an entry.
 	Left time.Duration `json:",omitempty"` // For how long the range went on writing after it.
@@ -113,6 +116,7 @@ func (e salvager) salvage(s Salvage) (answer Salvaged, err error) {
 	}
 	answer.WentBack = answer.WentBack || slices.ContainsFunc(s.Marks, e.isBelow)
 	trimmedBeyondCut := min(span.Backlog.Floor, span.Backlog.Last) > cut
+	answer.LacksRemoved = answer.Partial && span.DeleteLog.Open && min(span.DeleteLog.Floor, floor) > cut
 	answer.LacksDeletes = trimmedBeyondCut && !span.DeleteLog.covers(cut) || misdirected || s.Ahead || s.Whole
 	place := codec.NewReader(s.Place)
 	part := inRows

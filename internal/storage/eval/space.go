@@ -11,8 +11,12 @@ const (
 	Free Thrift = iota
 
 	// Sparing makes no entry for a read of an expired key if an earlier entry already shows that the key has expired.
-	// No sweep deletes such keys meanwhile, so every read of one would otherwise make an entry.
+	// The sweep may be far behind, and every read of such a key would otherwise make an entry.
 	Sparing
+
+	// Stalled also sweeps no rows, because the disks lack room for the flush and the compaction that would free them.
+	// The chores that free much by one small entry go on.
+	Stalled
 
 	// Refusing also refuses the reads that still need an entry, and the parts of streams that do.
 	Refusing
@@ -20,6 +24,9 @@ const (
 
 // SetThrift applies to the commands that are run from now on.
 func (e *Evaluator) SetThrift(thrift Thrift) { e.thrift = thrift }
+
+// maySweepRows reports whether the sweep may delete rows one by one.
+func (e *Evaluator) maySweepRows() bool { return e.thrift < Stalled && e.mayDeleteRows() }
 
 func noRoomForEntry() kv.Result {
 	return kv.Failure(kv.DiskFull, "this needs an entry in the range's log, and its disks are full")

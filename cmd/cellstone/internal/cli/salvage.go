@@ -96,6 +96,7 @@ func (l *salvageListing) finish(ctx context.Context,
 		l.all.MaybeDeleted = append(l.all.MaybeDeleted, page.MaybeDeleted...)
 		l.all.Jobs = append(l.all.Jobs, page.Jobs...)
 		l.all.Partial = l.all.Partial || page.Partial
+		l.all.LacksRemoved = l.all.LacksRemoved || page.LacksRemoved
 		l.all.Uncertain = l.all.Uncertain || page.Uncertain
 		l.request.Cursor = page.Next
 		l.complete = page.Next == nil
@@ -145,6 +146,10 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 		a.progress("The backlog had overflowed, or a home went back to older data, " +
 			"so values of that time that were overwritten are not listed.")
 	}
+	if all.LacksRemoved {
+		a.progress("The log of deletes does not reach back far enough, so some keys that were written and then deleted, " +
+			"or that expired, are not listed.")
+	}
 	if len(all.MaybeDeleted) > 0 {
 		a.progress("The home may have lost the deletes of the keys that are listed as maybe deleted. But those keys can " +
 			"be new, if its clocks went back with its disks or had once run ahead, or if this cell is an old home that " +
@@ -161,6 +166,9 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 // printDropped prints a salvage. As JSON, that is added to the fields of result.
 func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
 	result["writes"], result["partial"], result["uncertain"] = droppedFields(all.Writes), all.Partial, all.Uncertain
+	if all.LacksRemoved {
+		result["lacks_removed"] = true
+	}
 	if len(all.MaybeDeleted) > 0 {
 		result["maybe_deleted"] = droppedFields(all.MaybeDeleted)
 	}

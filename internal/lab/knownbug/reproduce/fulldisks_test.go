@@ -20,6 +20,10 @@ func TestACellOutlivesWhatFillsItsDisks(t *testing.T) {
 		{command: "deleted-file-keeps-the-disk-full.sh", needs: "/usr/bin/python3", fixed: true},
 		{command: "restart-beside-a-lagging-full-disk.sh", fixed: true},
 		{command: "task-fills-the-disk-through-tmp.sh", fixed: true},
+		{command: "shown-9-delete-log-fills-the-disks.py", fixed: true},
+		{command: "store-8-deletes-on-a-full-disk-close-the-cell-for-good.py", fixed: true},
+		{command: "shown-20-full-disk-never-trims-its-feed.py", fixed: true},
+		{command: "shown-11-failed-conditions-fill-the-disks.py", fixed: true},
 	} {
 		t.Run(s.command, s.run)
 	}

@@ -24,10 +24,6 @@ var scripts = []script{
 
 	// Crashes, hangs and outages.
 	{command: "surge-4-short-stalls-start-a-storm-of-refusals-in-the-client.py", bug: knownbug.Bug{ID: "surge-4", Symptom: verdict, Soak: true, ByChance: true}},
-	{command: "shown-9-delete-log-fills-the-disks.py", bug: knownbug.Bug{ID: "shown-9", Symptom: verdict, Soak: true}},
-	{command: "store-8-deletes-on-a-full-disk-close-the-cell-for-good.py", bug: knownbug.Bug{ID: "store-8", Symptom: verdict, Soak: true}},
-	{command: "shown-20-full-disk-never-trims-its-feed.py", bug: knownbug.Bug{ID: "shown-20", Symptom: verdict, Soak: true}},
-	{command: "shown-11-failed-conditions-fill-the-disks.py", bug: knownbug.Bug{ID: "shown-11", Symptom: verdict, Soak: true}},
 	{command: "fleetrec-11-waiting-writes-stall-beside-a-working-standby.py", bug: knownbug.Bug{ID: "fleetrec-11", Symptom: verdict, Soak: true}},
 	{command: "shown-10-second-dead-keeper-is-not-replaced.py", bug: knownbug.Bug{ID: "shown-10", Symptom: verdict, Soak: true}},
 	{command: "store-1-expiring-cold-keys-stall-every-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-1", Symptom: verdict, Soak: true}},

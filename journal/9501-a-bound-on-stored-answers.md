@@ -1,0 +1,23 @@
+# A bound on stored answers
+
+- Bugs: shown-11 and wire-1, from independent tests. `import --if-absent` of 400 existing keys stored 160 MiB and stopped every write. Redis GETs that shared a batch with writes were stored likewise.
+- Tests: `TestStoryADiskThatAnyKindOfRecordHasFilledEmptiesUnaided`, `TestAGetBesideWritesOfItsTagIsNotStored`
+
+A repeat gets its first answer for ten minutes (P4), so a request of 50 bytes can store a megabyte.
+
+| Option | Result |
+| --- | --- |
+| Store only the version or the hash, as the report proposed | Tried in [5011](bugs/5011-records-that-filled-the-disk.md). It breaks P4 once the key has changed. |
+| Store the value only when its row is replaced | Exact, and free for the import. But every write over a large row must look for a mark, on standbys too, a delete could pass the limit of an entry, and a read and a write of one key still has no bound. Not built. |
+| Never mix Redis's reads and writes | A round of replication for every two commands of a tag. It leaves the other interfaces. Not built. |
+| A fixed share of the disk | It refuses loads that fit well today, and one table's flood takes checkout's share. Not built. |
+| **Each table may keep as much as is still free** | Chosen. It is the dynamic threshold of a switch's shared buffer. |
+
+A node counts what its leaders have stored of answers over 1 KiB in the last 20 minutes, and triples that for what it stores as a follower. A write whose answer would take its table past the free room is refused as `disk_full`, and changes nothing.
+Small answers are never counted. There is no new format, and a restart forgets the count, which lets a table take half of what is left.
+
+The two callers that had not asked for those values go on without them. An import asks by a read whether the key exists. A Redis lane runs the batch in halves, unless a write alone has just been refused.
+
+The mark for wire-1 demanded that no GET of 2,000 bytes is ever stored. It now demands that of a range with no room for answers, and that no command fails.
+
+**Cost.** One sum over a write's items. At the bound, a mixed Redis pipeline takes about two round trips for each command.
