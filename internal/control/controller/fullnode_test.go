@@ -72,6 +72,17 @@ func TestARangeIsNoLargerThanAnEighthOfItsDisks(t *testing.T) {
 	}
 }
 
+func TestALargeRangeIsSplitWhereItsBytesAre(t *testing.T) {
+	t.Parallel()
+	w := settledWorld(t, 3, 3, placement.Policy{SplitSize: 1 << 30})
+	large := w.model.Ranges[1]
+	at := large.Bounds.First + (large.Bounds.Last-large.Bounds.First)/8
+	large.Bytes, large.SizeMiddle = 1<<30+1<<20, at
+	if w.run(5 * time.Minute); large.Bounds.Last != at-1 {
+		t.Errorf("the range is now %v, and its bytes were either side of %x", large.Bounds, at)
+	}
+}
+
 func TestARangeThatFitsNowhereIsSplitToBeRepaired(t *testing.T) {
 	t.Parallel()
 	w := settledWorld(t, 6, 3, placement.Policy{})

@@ -38,11 +38,12 @@ type watch struct {
 	confirmed time.Time // When a replica last named that leader.
 
 	// As its leader tells it.
-	bytes    uint64
-	lopsided bool
-	lags     []lag
-	meter    meter
-	glance   meter // Over a short window, for people to watch, and to add leaders soon after a surge begins.
+	bytes      uint64
+	lopsided   bool
+	sizeMiddle keyspace.Position
+	lags       []lag
+	meter      meter
+	glance     meter // Over a short window, for people to watch, and to add leaders soon after a surge begins.
 
 	largeBacklog  uint64
 	refusesWrites bool
@@ -251,7 +252,7 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaStatusRep
 }
 
 func (w *watch) measure(now time.Time, s *cell.ReplicaStatusReport, policy placement.Policy) {
-	w.bytes, w.lopsided = s.Bytes, s.Lopsided
+	w.bytes, w.lopsided, w.sizeMiddle = s.Bytes, s.Lopsided, s.SizeMiddle
 	w.largeBacklog = s.LargeBacklog
 	w.refusesWrites = s.RefusesWrites
 	w.stalled = s.Stalled
@@ -306,7 +307,7 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 
 func (ws *watches) view(now time.Time, w *watch, r cell.Range, h *health) placement.Range {
 	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, w, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
-	view.LargeBacklog, view.Streamed = w.largeBacklog, w.streamed
+	view.LargeBacklog, view.Streamed, view.SizeMiddle = w.largeBacklog, w.streamed, w.sizeMiddle
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle, view.TopTag = w.meter.age, w.meter.load, w.meter.middle, w.meter.topTag
 		view.RecentLoad = w.recentLoad(ws.policy)

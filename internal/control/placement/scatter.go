@@ -85,7 +85,7 @@ func (r *round) scatter(table []Range) {
 	var weights sharing
 	for i := range table {
 		rng := &table[i]
-		if rng.Bytes < min(r.policy.SplitSize, smallRange)/4 || !r.isCrowded(rng) || !r.mayTrade(rng) {
+		if rng.Bytes < min(r.policy.SplitSize, SmallRange)/4 || !r.isCrowded(rng) || !r.mayTrade(rng) {
 			continue
 		}
 		if weights == nil {

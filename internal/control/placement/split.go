@@ -49,10 +49,12 @@ func (r *round) split(table []Range, regrouping bool) (growing bool) {
 		growing = growing || (wide || unfair) && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
 		case measured && r.needsSplitToFit(rng):
-			count += r.orderSplit(rng, rng.Bounds.Middle(), r.canChange(rng) && rng.Settled())
+			count += r.orderSplit(rng, rng.middleOfBytes(), r.canChange(rng) && rng.Settled())
 		case unfair:
 			count += r.startSplit(rng, rng.Bounds.First+keyspace.Position(share))
-		case measured && r.isTooLarge(rng), wide && count < enough:
+		case measured && r.isTooLarge(rng):
+			count += r.startSplit(rng, rng.middleOfBytes())
+		case wide && count < enough:
 			count += r.startSplit(rng, rng.Bounds.Middle())
 		case measured && rng.Load > r.policy.SplitLoad && !r.isLedByLoad(rng) && count < enough*maxLoadFactor:
 			count += r.startSplit(rng, rng.LoadMiddle) // Zero, and so refused, if one tag has most of the load.

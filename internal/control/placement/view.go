@@ -118,6 +118,7 @@ type Range struct {
 	Age        time.Duration
 	Bytes      uint64
 	Lopsided   bool
+	SizeMiddle keyspace.Position
 	Load       int // Commands a second, sustained. A stream's writes count too.
 	LoadMiddle keyspace.Position
 	TopTag     cell.TagShare

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
@@ -38,11 +37,8 @@ func TestStoryReplicasThatHaveAllLostTheirLogsDoNotServe(t *testing.T) {
 	})
 }
 
-// A node stores its first replica before its log has any record, so a power cut in between looks like that cleanup.
+// If a node stored its first replica before its log had any record, a power cut in between would look like that cleanup.
 func TestStoryANewRangeStartsThoughItsNodesLosePowerBeforeTheirFirstSync(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "first-sync-1", Symptom: `the map is behind on .* Started:false`}) {
-		return
-	}
 	for seed := *firstSeed; seed < *firstSeed+seedsToRun(tellings); seed++ {
 		outcome := play(newWorld(seed, openTrace(t)), plainSettings(7, 5), func(s *site) {
 			for _, m := range s.machines[3:] {

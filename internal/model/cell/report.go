@@ -159,10 +159,12 @@ type ReplicaStatusReport struct {
 	// Yields says that a voter is about to replace its copy by such a learner's.
 	Yields bool `json:"yields,omitempty"`
 
-	// Lopsided says that nearly all those bytes are in one half of its positions.
-	// Tags are hashed, so they are one tag's, and no split can share them out.
+	// Lopsided says that nearly all those bytes are one tag's, so that no split can share them out.
 	// It is also set while a split would only copy a backlog that the last split has copied.
 	Lopsided bool `json:"lopsided,omitempty"`
+
+	// SizeMiddle is where a split would share out a large replica's bytes, if the middle of its positions would not.
+	SizeMiddle keyspace.Position `json:"size_middle,omitempty"`
 
 	// WaitsFor names the nodes that a restarted replica must hear from before
 	// it can trust its own disk. It includes the replica's own node while that

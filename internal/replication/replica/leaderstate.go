@@ -33,8 +33,8 @@ type leaderState struct {
 	timedWrites timedWrites
 	readings    []reading
 	readNumber  uint64
-	entry       []byte
 	sweep       bool
+	fetching    bool        // The sweep waits for some rows.
 	thrift      eval.Thrift // As of the latest batch.
 	rationSpent int
 	load        load
@@ -159,6 +159,7 @@ func (t *leaderState) work() {
 func (t *leaderState) tick() {
 	r := t.replica
 	if t.asleep = !t.stirred && t.settled(); t.asleep {
+		t.eval.Rest()
 		return
 	}
 	t.stirred, t.nextTick = false, r.now()+r.tickEvery()
@@ -218,6 +219,7 @@ func (r *Replica) Chores() {
 		return
 	}
 	t.eval.Begin(r.env.Host.Time())
+	t.eval.ReleaseBuffers()
 	t.eval.SetBacklogShare(t.backlogShare())
 	t.reviewWarmth()
 	if t.sweepDue() {

@@ -12,6 +12,9 @@ import (
 const (
 	leastSweepGap = 4 * time.Millisecond // Each page may cost a round.
 	sweepSlowdown = 4
+
+	// After a page that has had all its time, the pages of the node's ticks wait too. Hundreds could otherwise fill the loop.
+	slowSweep = eval.SweepPageTime
 )
 
 // StaleExpiryIndex is the message that a leader logs when its sweep meets a wrong entry in the store's expiry index.
@@ -21,7 +24,9 @@ const StaleExpiryIndex = "the expiry index disagrees with some rows, which is a 
 // maySweep reports whether the range can afford a sweep's entries, and is known to be the right one to write them.
 // Exhausted disks do not stop it, since nothing else could free them.
 func (t *leaderState) maySweep() bool {
-	return (t.thrift != eval.Refusing || t.exempt()) && !t.replica.lacksMappedGeneration()
+	r := t.replica
+	waits := t.fetching || r.now() < r.env.nextSweep || !r.env.Host.MayFetchRows()
+	return !waits && (t.thrift != eval.Refusing || t.exempt()) && !r.lacksMappedGeneration()
 }
 
 // sweepDue reports whether the sweep has work, with the room that the disks now have.
@@ -72,8 +77,20 @@ func (t *leaderState) sweepOnce() {
 	if stale > 0 {
 		r.logger.Error(StaleExpiryIndex, "entries", stale)
 	}
+	took, least := r.env.Host.Stopwatch()-began, leastSweepGap
+	if rows := t.eval.TakeColdRows(); len(rows) > 0 {
+		t.fetching, least = true, 0
+		r.env.Host.FetchRows(r, rows, func() {
+			if t.fetching = false; r.leaderState == t {
+				t.sweep = !hurried && !r.lacksMappedGeneration() // This tick's page has yet to be swept.
+				t.stir()
+			}
+		})
+	}
 	if wait, ok := t.eval.UntilHurriedSweep(); hurried || ok && wait == 0 {
-		gap := max(leastSweepGap, sweepSlowdown*(r.env.Host.Stopwatch()-began))
-		r.env.nextHurriedSweep = max(r.env.nextHurriedSweep, r.now()+gap)
+		r.env.nextHurriedSweep = max(r.env.nextHurriedSweep, r.now()+max(least, sweepSlowdown*took))
+	}
+	if took > slowSweep { // By chance, or the range whose tick comes first would have every turn.
+		r.env.nextSweep = r.now() + sweepSlowdown*took + time.Duration(r.env.Host.Random()%uint64(r.tickEvery()))
 	}
 }

@@ -149,7 +149,8 @@ func (s *Sender) fetch(from cell.NodeID, m *Message) {
 	f.users++
 	s.transfers = append(s.transfers, &outgoing{
 		Request: Request{Range: m.State.Range.ID, To: cell.NewReplicaID(0, from), Repair: m.Repair},
-		id:      m.Transfer, of: f, export: f.export.Piece(m.Piece), started: true, pulled: true, deadline: s.node.Now() + stallLimit,
+		id:      m.Transfer, of: f, export: f.export.Piece(m.Piece), started: true, pulled: true,
+		servedAt: s.node.Now(), deadline: s.node.Now() + stallLimit,
 	})
 }
 

@@ -60,7 +60,10 @@ type outgoing struct {
 	failed   bool
 	seq      uint64
 	deadline time.Duration
+	servedAt time.Duration // When it was last sent an offer or data, or else began.
 }
+
+func (t *outgoing) keepAliveAt() time.Duration { return t.deadline - stallLimit + longestTurn }
 
 // NewSender returns a Sender that calls finished once for each transfer.
 func NewSender(node Node, s *store.Store, rate int64, finished func(Request)) *Sender {
@@ -148,8 +151,11 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 			}
 		case t.pulled && now >= s.nextChunk && s.waitedLongest(t):
 			s.sendChunk(t)
+		case t.pulled && now >= t.keepAliveAt():
+			s.keepAlive(t)
+			wake = min(wake, t.deadline)
 		case t.pulled:
-			wake = min(wake, s.nextChunk)
+			wake = min(wake, s.nextChunk, t.keepAliveAt())
 		case t.started && now >= t.deadline:
 			s.end(t)
 			continue
@@ -168,7 +174,7 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 // waitedLongest makes transfers take turns. One that always lost to another
 // would look stalled to its receiver.
 func (s *Sender) waitedLongest(t *outgoing) bool {
-	return !slices.ContainsFunc(s.transfers, func(other *outgoing) bool { return other.pulled && other.deadline < t.deadline })
+	return !slices.ContainsFunc(s.transfers, func(other *outgoing) bool { return other.pulled && other.servedAt < t.servedAt })
 }
 
 func (s *Sender) offer(t *outgoing) {
@@ -204,24 +210,37 @@ func (s *Sender) sizeOf(export *store.Export) (uint64, error) {
 	return s.SizeOf(export.State.Range.Bounds)
 }
 
-func (s *Sender) sendChunk(t *outgoing) {
+// answerPull keeps what the transfer will go on to need, and returns its next chunk, without data.
+func (s *Sender) answerPull(t *outgoing) *Message {
 	if t.of != nil {
 		s.keep(t.of)
 	}
 	t.pulled, s.catchingUpTo = false, max(s.catchingUpTo, s.node.Now()+catchUp)
+	return &Message{Step: Chunk, Seq: t.seq}
+}
+
+// keepAlive leaves the transfer its place in the queue.
+func (s *Sender) keepAlive(t *outgoing) {
+	m, servedAt := s.answerPull(t), t.servedAt
+	t.seq++
+	s.send(t, m)
+	t.servedAt = servedAt
+}
+
+func (s *Sender) sendChunk(t *outgoing) {
+	m := s.answerPull(t)
 	charged := s.chunkTime()
 	s.nextChunk = s.node.Now() + charged
-	m := &Message{Step: Chunk, Seq: t.seq}
 	s.read(t, func() (err error) {
-		m.Data, err = t.export.Next(chunkSize)
+		end := s.node.Stopwatch() + longestRead
+		m.Data, err = t.export.NextUntil(chunkSize, func() bool { return s.node.Stopwatch() > end })
 		return err
 	}, func() {
 		if t.export.Done() {
 			m.Step, m.Digest = LastChunk, t.export.Digest()
 		}
-		if t.of != nil && len(m.Data) < chunkSize { // Many pieces are nearly empty.
-			s.nextChunk -= charged * time.Duration(chunkSize-len(m.Data)) / chunkSize
-		}
+		// A chunk ends with a whole value, and many pieces are nearly empty.
+		s.nextChunk += time.Duration(float64(charged) * float64(len(m.Data)-chunkSize) / chunkSize)
 		if t.Repair {
 			s.RepairBytes += uint64(len(m.Data))
 		} else {
@@ -250,7 +269,7 @@ func (s *Sender) read(t *outgoing, work func() error, then func()) {
 }
 
 func (s *Sender) send(t *outgoing, m *Message) {
-	m.Transfer, t.deadline = t.id, s.node.Now()+stallLimit
+	m.Transfer, t.servedAt, t.deadline = t.id, s.node.Now(), s.node.Now()+stallLimit
 	s.node.SendSnapshotMessage(t.To.Node(), m)
 }
 

@@ -38,6 +38,13 @@ const (
 // StallLimit is how long a transfer may go without a message.
 const StallLimit = stallLimit
 
+// A receiver hears from its sender well within stallLimit, however slow the disk or low the rate. A chunk ends once it has been
+// read for longestRead, and an empty one goes to a transfer that has waited longestTurn for the rate to allow its next.
+const (
+	longestRead = stallLimit / 10
+	longestTurn = stallLimit / 2
+)
+
 // MaxChunkSize bounds the data of one Message. A chunk ends with the first value that takes it past chunkSize, and the
 // largest value in a store is an entry in a range's backlog. The last term is for that value's key.
 const MaxChunkSize = chunkSize + eval.MaxEntrySize + 1<<10
@@ -88,6 +95,7 @@ type Message struct {
 // A Node is what both sides need from their owner.
 type Node interface {
 	Now() time.Duration
+	Stopwatch() time.Duration // Unlike Now, it runs on during background work.
 	Random() uint64
 	Pressed() bool          // It is refusing clients for load.
 	Hears(cell.NodeID) bool // A message to that node is worth sending.

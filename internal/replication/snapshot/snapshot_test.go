@@ -45,6 +45,38 @@ func TestTransfersShareOneRateAndFewRunAtOnce(t *testing.T) {
 	}
 }
 
+// At the lower rate, one value takes longer than a receiver waits for a word.
+func TestLargeValuesKeepToTheRateAndArrive(t *testing.T) {
+	const rows, size = 5, 4 * chunkSize
+	for _, rate := range []int64{8 * chunkSize, chunkSize / 4} {
+		w := newWorld(t, rate)
+		w.sender.Send(w.fillWith(1, rows, size))
+		w.sender.Send(w.fillWith(2, rows, size))
+		w.runUntil(w.idle)
+		if least := (2*rows - 2) * size * time.Second / time.Duration(rate); !w.copied(1) || !w.copied(2) || w.now < least {
+			t.Errorf("at %d bytes a second, %v were installed in %v", rate, w.installed, w.now)
+		}
+		w.close()
+	}
+}
+
+func TestAChunkFromASlowDiskEndsBeforeItsReceiverGivesUp(t *testing.T) {
+	const rows, size = 2000, 200
+	w := newWorld(t, chunkSize)
+	defer w.close()
+	w.readTime = 15 * time.Millisecond
+	w.network = func(m *Message) bool {
+		if took := time.Duration(len(m.Data)/size) * w.readTime; took > stallLimit/2 {
+			t.Errorf("a chunk took %v to read", took)
+		}
+		return true
+	}
+	w.sender.Send(w.fillWith(1, rows, size))
+	if w.runUntil(w.idle); !w.copied(1) {
+		t.Error("the copy did not end")
+	}
+}
+
 func TestAPressedNodeSendsSlowlyButSends(t *testing.T) {
 	w := newWorld(t, 10*chunkSize)
 	defer w.close()

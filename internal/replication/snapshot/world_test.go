@@ -36,6 +36,8 @@ type world struct {
 	room     uint64 // What the receiver's disk has for a snapshot that is not needed.
 	full     bool   // Writes to staged files fail.
 
+	readTime, reading time.Duration
+
 	sent      []Step
 	finished  []Request
 	installed []cell.RangeID
@@ -91,10 +93,12 @@ func (w *world) close() {
 }
 
 // fill gives node 1 a range of so many chunks, and returns a request to send it.
-func (w *world) fill(id cell.RangeID, chunks int) Request {
+func (w *world) fill(id cell.RangeID, chunks int) Request { return w.fillWith(id, chunks, chunkSize) }
+
+func (w *world) fillWith(id cell.RangeID, rows, size int) Request {
 	var effects eval.Effects
-	for p := range keyspace.Position(chunks) {
-		effects.Changes = append(effects.Changes, eval.Change{Position: p, Key: []byte("k"), Row: eval.Row{Value: bytes.Repeat([]byte{byte(p)}, chunkSize)}})
+	for p := range keyspace.Position(rows) {
+		effects.Changes = append(effects.Changes, eval.Change{Position: p, Key: []byte("k"), Row: eval.Row{Value: bytes.Repeat([]byte{byte(p)}, size)}})
 	}
 	state := store.State{Range: cell.NewRange(id, keyspace.Whole(keyspace.TableID(id)), []cell.NodeID{1, 2}), Index: 9, Term: 2}
 	w.must(w.from.store.Apply([]store.Update{{State: state, Effects: [][]byte{eval.AppendEffects(nil, &effects)}, Reshaped: true}}))
@@ -151,6 +155,12 @@ func (n *testNode) digest(id cell.RangeID) uint64 {
 }
 
 func (w *world) Now() time.Duration { return w.now }
+
+// Stopwatch is read once for each pair of a chunk, so it can stand for a disk that takes readTime over each.
+func (w *world) Stopwatch() time.Duration {
+	w.reading += w.readTime
+	return w.reading
+}
 
 func (w *world) Pressed() bool { return w.pressed }
 

@@ -5,9 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/storage/store"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // restFactor keeps weighing to a twentieth of the time, waiting included.
@@ -33,6 +34,7 @@ type scales struct {
 type weight struct {
 	bytes    uint64
 	lopsided bool
+	middle   keyspace.Position // See cell.ReplicaStatusReport.SizeMiddle.
 
 	applied   uint64
 	changedAt time.Time // When applied or bytes last differed from the time before.
@@ -64,6 +66,11 @@ func (s *scales) fill(replicas []cell.ReplicaStatusReport) {
 		all[i] = weighedReplica{replicas[i].Range.Bounds, replicas[i].Applied}
 		w := weights[all[i].bounds]
 		replicas[i].Bytes, replicas[i].Lopsided = w.bytes, replicas[i].Lopsided || w.lopsided
+		if release.IsActive(release.Protocol15) {
+			replicas[i].SizeMiddle = w.middle
+		} else if w.middle != 0 { // The controller may be one that splits only in the middle.
+			replicas[i].Lopsided = true
+		}
 	}
 	select {
 	case s.wanted <- all:
@@ -71,7 +78,7 @@ func (s *scales) fill(replicas []cell.ReplicaStatusReport) {
 	}
 }
 
-func (s *scales) run(ctx context.Context, st *store.Store, splitSize uint64) error {
+func (s *scales) run(ctx context.Context, st sizer, splitSize uint64) error {
 	for {
 		var all []weighedReplica
 		select {
@@ -92,7 +99,13 @@ func (s *scales) run(ctx context.Context, st *store.Store, splitSize uint64) err
 	}
 }
 
-func (s *scales) weigh(st *store.Store, all []weighedReplica, splitSize uint64, now time.Time) (_ map[keyspace.Bounds]weight, err error) {
+// A sizer is what scales need of a store.Store.
+type sizer interface {
+	Size(keyspace.Bounds) (uint64, error)
+	SizeMiddle(keyspace.Bounds) (keyspace.Position, error)
+}
+
+func (s *scales) weigh(st sizer, all []weighedReplica, splitSize uint64, now time.Time) (_ map[keyspace.Bounds]weight, err error) {
 	known, weights := *s.weights.Load(), make(map[keyspace.Bounds]weight, len(all))
 	for _, r := range all {
 		last := known[r.bounds]
@@ -101,8 +114,11 @@ func (s *scales) weigh(st *store.Store, all []weighedReplica, splitSize uint64, 
 			continue
 		}
 		w := weight{applied: r.applied, changedAt: now, weighedAt: now}
-		if w.bytes, err = st.Size(r.bounds); err == nil && w.bytes > splitSize {
-			w.lopsided, err = st.Lopsided(r.bounds)
+		if w.bytes, err = st.Size(r.bounds); err == nil && w.bytes > min(splitSize, placement.SmallRange) {
+			w.middle, err = st.SizeMiddle(r.bounds)
+			if w.lopsided = w.middle == 0; w.middle == r.bounds.Middle() {
+				w.middle = 0
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -78,7 +78,13 @@ func (q *pending[T]) dropThrough(number uint64) {
 	for ; q.dropped < number; q.dropped++ {
 		*q.at(q.dropped + 1) = chained[T]{}
 	}
-	if q.dropped == q.added && len(q.ring) > large {
+	if len(q.ring) > large {
+		q.releaseIfEmpty()
+	}
+}
+
+func (q *pending[T]) releaseIfEmpty() {
+	if q.dropped == q.added {
 		q.ring, q.buckets = nil, nil
 	}
 }

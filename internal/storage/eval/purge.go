@@ -21,7 +21,7 @@ func (e *Evaluator) purged() bool {
 func (e *Evaluator) purge() error {
 	meta, rest := &e.batch.Meta, e.bounds
 	rest.First = max(rest.First, e.purgeFrom.Position)
-	page, next, err := gather(e.view.rows(rest, e.purgeFrom.Key), nil, bulkPageSize)
+	page, next, err := gather(untilOverdue(e.view.rows(rest, e.purgeFrom.Key), e.pageTimer()), nil, bulkPageSize)
 	if err != nil {
 		return err
 	}

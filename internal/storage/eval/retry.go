@@ -38,13 +38,14 @@ func (f *freshness) surelyNew(id kv.RequestID) bool {
 	return id.Dated() && id.Born > f.floor && (!seen || id.Seq > highest)
 }
 
+func (f *freshness) restart() { f.floor, f.highest = f.newest, map[uint64]uint64{} }
+
 func (f *freshness) note(id kv.RequestID) {
 	if !id.Dated() {
 		return
 	}
 	if len(f.highest) == maxSessions {
-		f.floor = f.newest
-		clear(f.highest)
+		f.restart()
 	}
 	f.newest = max(f.newest, id.Born)
 	f.highest[id.Session] = max(f.highest[id.Session], id.Seq)
@@ -53,9 +54,9 @@ func (f *freshness) note(id kv.RequestID) {
 // A fingerprint tells a retry from a different request with the same ID.
 type fingerprint uint64
 
-func (e *Evaluator) fingerprint(cmd *kv.Command) fingerprint {
-	e.scratch = sharedtable.AppendOps(e.scratch[:0], cmd)
-	return fingerprint(xxhash.Sum64(e.scratch))
+func (e *Evaluator) fingerprint(cmd *kv.Command) (print fingerprint) {
+	withScratch(func(b []byte) []byte { return sharedtable.AppendOps(b, cmd) }, func(ops []byte) { print = fingerprint(xxhash.Sum64(ops)) })
+	return print
 }
 
 // recall settles a request that has been answered before, or might have been.

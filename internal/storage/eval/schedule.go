@@ -75,16 +75,41 @@ func (s *schedule) next() kv.Timestamp {
 
 func (s *schedule) dueBy(now kv.Timestamp) bool { return len(s.groups) > 0 && s.next() <= now }
 
-// take removes the first key, and returns its place, with the time by which it was to have expired.
+// keyAt returns the place of the key at an offset, with the time by which it was to have expired, and the next key's offset.
+func (g *dueGroup) keyAt(offset int) (k Keyed, next int) {
+	r := codec.NewReader(g.keys[offset:])
+	k.Position, k.Expires = keyspace.Position(r.Word()), g.due
+	k.Key = r.Bytes()
+	return k, len(g.keys) - r.Len()
+}
+
+// take removes the first key, and returns it.
 func (s *schedule) take() (k Keyed) {
 	g := &s.groups[0]
-	r := codec.NewReader(g.keys[g.done:])
-	k.Position, k.Expires = keyspace.Position(r.Word()), g.due
-	k.Key = bytes.Clone(r.Bytes()) // Or it would keep the whole group in memory.
-	if g.done = len(g.keys) - r.Len(); !r.More() {
+	if k, g.done = g.keyAt(g.done); g.done == len(g.keys) {
 		s.drop(0)
 	}
+	k.Key = bytes.Clone(k.Key) // Or it would keep the whole group in memory.
 	return k
+}
+
+// first returns what take would, but for a key that is only lent.
+func (s *schedule) first() Keyed {
+	k, _ := s.groups[0].keyAt(s.groups[0].done)
+	return k
+}
+
+// appendDue appends the first keys that are due by a time, until the list has so many. It removes none.
+func (s *schedule) appendDue(keys []Keyed, now kv.Timestamp, most int) []Keyed {
+	for i := 0; i < len(s.groups) && s.groups[i].due <= now && len(keys) < most; i++ {
+		g := &s.groups[i]
+		for offset := g.done; offset < len(g.keys) && len(keys) < most; {
+			var k Keyed
+			k, offset = g.keyAt(offset)
+			keys = append(keys, k)
+		}
+	}
+	return keys
 }
 
 func (s *schedule) drop(i int) {

@@ -138,7 +138,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 				LagLimit: wide,
 			},
 			Reopenings: math.MaxUint32, EpochSum: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
-			KeptLead: wide, DeleteLog: eval.DeleteLog{Open: true, Floor: 1, Newest: [...]kv.Version{1, 1}},
+			KeptLead: wide, DeleteLog: eval.DeleteLog{Open: true, Floor: 1, Newest: [...]kv.Version{1, 1}, Bytes: [...]uint64{math.MaxInt64, math.MaxInt64}},
 			Replaced: eval.Replaced{Copy: math.MaxUint32, Earlier: math.MaxUint32, Clock: wide},
 			Backlog: eval.Backlog{
 				Followers: [2]eval.Follower{follower, follower},

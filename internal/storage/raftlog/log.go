@@ -99,8 +99,11 @@ func (l *Log) Close() error {
 	return err
 }
 
-// WasEmpty reports whether Open found no record of any range.
+// WasEmpty reports whether Open found no record of any range, and no mark.
 func (l *Log) WasEmpty() bool { return l.wasEmpty }
+
+// MarkInUse appends a record of no range, which stays, so that the log is never taken for one that was deleted.
+func (l *Log) MarkInUse() { l.rangeLog(0, 0).writeState() }
 
 // Dirty reports whether anything has been appended since the last Take.
 func (l *Log) Dirty() bool { return len(l.buffer) > 0 }

@@ -75,10 +75,16 @@ func (e *Export) Narrow(piece keyspace.Bounds) {
 
 // Next returns the next keys and values: at least size bytes, or all the rest.
 func (e *Export) Next(size int) (chunk []byte, err error) {
-	for len(e.left) > 0 && len(chunk) < size && err == nil {
+	return e.NextUntil(size, func() bool { return false })
+}
+
+// NextUntil is Next, but once it has something, it ends as soon as it is overdue. Each pair may take a read of the disk.
+func (e *Export) NextUntil(size int, overdue func() bool) (chunk []byte, err error) {
+	wantsMore := func() bool { return len(chunk) == 0 || len(chunk) < size && !overdue() }
+	for len(e.left) > 0 && err == nil && wantsMore() {
 		finished := true
 		walked := e.store.retries.Walk(e.snapshot, e.left[0], func(key, value []byte) bool {
-			if finished = len(chunk) < size; finished {
+			if finished = wantsMore(); finished {
 				chunk, err = e.add(chunk, key, value)
 			} else {
 				e.left[0].Start = append([]byte(nil), key...)

@@ -29,15 +29,26 @@ func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
 	return total, nil
 }
 
-// Lopsided reports whether one half of bounds has under a tenth of the other's bytes.
-func (s *Store) Lopsided(bounds keyspace.Bounds) (bool, error) {
-	if !bounds.CanSplitAt(bounds.Middle()) {
-		return true, nil
+// SizeMiddle returns a position at which to split bounds so that neither side has under a tenth of the other's bytes. That is
+// their middle if it will do. It returns zero if nearly all the bytes are one tag's.
+func (s *Store) SizeMiddle(bounds keyspace.Bounds) (keyspace.Position, error) {
+	const halvings = 20 // Tags are hashed, so one pair in a million is closer than that.
+	heavy := bounds
+	for i := 0; i < halvings && heavy.CanSplitAt(heavy.Middle()); i++ {
+		at := heavy.Middle()
+		left, right := bounds.SplitAt(at)
+		a, errLeft := s.Size(left)
+		b, errRight := s.Size(right)
+		if err := errors.Join(errLeft, errRight); err != nil || min(a, b) >= max(a, b)/10 {
+			return at, err
+		}
+		if lower, upper := heavy.SplitAt(at); a > b {
+			heavy = lower
+		} else {
+			heavy = upper
+		}
 	}
-	left, right := bounds.SplitAt(bounds.Middle())
-	a, errLeft := s.Size(left)
-	b, errRight := s.Size(right)
-	return min(a, b) < max(a, b)/10, errors.Join(errLeft, errRight)
+	return 0, nil
 }
 
 // atMost corrects the estimate for an extent with few keys. Pebble charges it for each block

@@ -284,26 +284,23 @@ func (r rig) files(fs vfs.FS, suffix string) (paths []string) {
 	return paths
 }
 
-func TestBytesInOneHalfMakeARangeLopsided(t *testing.T) {
-	t.Run("many rows", func(t *testing.T) { checkLopsided(t, 5000, 300) })
-	t.Run("large rows", func(t *testing.T) { checkLopsided(t, 100, 8000) })
+func TestTheMiddleOfARangesBytesPartsItsLargeTags(t *testing.T) {
+	t.Run("many rows", func(t *testing.T) { checkSizeMiddle(t, 5000, 300) })
+	t.Run("large rows", func(t *testing.T) { checkSizeMiddle(t, 100, 8000) })
 }
 
-func checkLopsided(t *testing.T, rows keyspace.Position, size int) {
+func checkSizeMiddle(t *testing.T, rows keyspace.Position, size int) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
 	state, noise := stateOf(1, keyspace.Whole(1)), make([]byte, size)
 	rand.NewChaCha8([32]byte{}).Read(noise)
-	for _, step := range []struct {
-		at   keyspace.Position
-		want bool
-	}{{5, true}, {1<<63 + 5, false}} {
+	for _, step := range []struct{ at, want keyspace.Position }{{5, 0}, {1<<60 + 5, 1 << 60}, {1<<63 + 5, 1 << 63}} {
 		for i := range rows {
 			r.apply(&state, filling(string(noise), step.at+i))
 		}
 		r.must(r.Flush())
-		if got, err := r.Lopsided(keyspace.Whole(1)); got != step.want || err != nil {
-			t.Errorf("after filling %x, got %v, %v", step.at, got, err)
+		if got, err := r.SizeMiddle(keyspace.Whole(1)); got != step.want || err != nil {
+			t.Errorf("after filling %x, got %x, %v", step.at, got, err)
 		}
 	}
 }

@@ -26,7 +26,6 @@ var scripts = []script{
 	{command: "surge-4-short-stalls-start-a-storm-of-refusals-in-the-client.py", bug: knownbug.Bug{ID: "surge-4", Symptom: verdict, Soak: true, ByChance: true}},
 	{command: "fleetrec-11-waiting-writes-stall-beside-a-working-standby.py", bug: knownbug.Bug{ID: "fleetrec-11", Symptom: verdict, Soak: true}},
 	{command: "shown-10-second-dead-keeper-is-not-replaced.py", bug: knownbug.Bug{ID: "shown-10", Symptom: verdict, Soak: true}},
-	{command: "store-1-expiring-cold-keys-stall-every-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-1", Symptom: verdict, Soak: true}},
 	{command: "ops-6-restored-shards-cannot-be-reopened.py", bug: knownbug.Bug{ID: "ops-6", Symptom: verdict, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
@@ -34,11 +33,6 @@ var scripts = []script{
 	{command: "store-3-standing-word-fails-with-a-rack-dark.py", realDisk: true, bug: knownbug.Bug{ID: "store-3", Symptom: verdict, Soak: true}},
 	{command: "shown-14-busy-customers-key-cannot-be-read.py", bug: knownbug.Bug{ID: "shown-14", Symptom: verdict, Soak: true}},
 	{command: "api-10-live-cells-orders-wait-for-a-dead-cell.py", bug: knownbug.Bug{ID: "api-10", Symptom: verdict, Soak: true}},
-	{command: "store-5-each-leader-keeps-its-largest-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-5", Symptom: verdict, Soak: true}},
-	{command: "store-9-a-copy-from-slow-disks-starts-over.py", realDisk: true, bug: knownbug.Bug{ID: "store-9", Symptom: verdict, Soak: true}},
-	{command: "store-4-snapshots-of-large-values-pass-their-rate.py", realDisk: true, bug: knownbug.Bug{ID: "store-4", Symptom: verdict, Soak: true}},
-	{command: "store-6-one-large-tag-is-split-again-and-again.py", realDisk: true, bug: knownbug.Bug{ID: "store-6", Symptom: verdict, Soak: true}},
-	{command: "store-7-two-large-tags-are-never-parted.py", realDisk: true, bug: knownbug.Bug{ID: "store-7", Symptom: verdict, Soak: true}},
 	{command: "shown-15-cell-that-starts-ahead-spoils-ids-and-holds.py", bug: knownbug.Bug{ID: "shown-15", Symptom: verdict, Soak: true}},
 
 	// Feeds and listings.

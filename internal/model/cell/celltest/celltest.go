@@ -130,7 +130,7 @@ func (c *Cell) StatusReport(node cell.NodeID) cell.StatusReport {
 		if _, here := r.ReplicaOn(node); !here || r.copying[node] > 0 {
 			continue
 		}
-		s := cell.ReplicaStatusReport{Range: r.Range, Leader: r.Leader, Term: r.Term, Bytes: r.Bytes}
+		s := cell.ReplicaStatusReport{Range: r.Range, Leader: r.Leader, Term: r.Term, Bytes: r.Bytes, SizeMiddle: r.SizeMiddle}
 		for _, replica := range r.Replicas {
 			peer := replica.ID.Node()
 			if !c.up(peer) && !slices.Contains(statusReport.Silent, peer) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
 // A Range is the truth about one range. Tests may set its size and load.
@@ -14,7 +15,9 @@ type Range struct {
 	Term   uint64
 
 	Bytes uint64
-	Load  int // Commands a second.
+
+	SizeMiddle keyspace.Position
+	Load       int // Commands a second.
 
 	Standby bool // Its load is a stream's writes.
 

@@ -1,0 +1,16 @@
+# The sweep waited for the disk (store-1)
+
+An independent test of one cell let 5,000 keys a second expire that were not in memory, on disks that took 1 ms to read. Other writes stalled for up to 1.4 s, and leaders changed.
+
+**Cause.** The sweep read each row on the event loop, and a page ended only after 256 or 512 of them.
+
+**Fix.** A page stops at the first row that is not in memory, and lists those that it would read next. Up to eight readers fetch them in the background, and the next page goes on. A node starts no page while 16 are at work.
+Any page, a purge's too, also ends after 5 ms. After such a page the node's other ranges wait four times as long, since hundreds of short pages would fill the loop as well.
+
+**Options.** Time alone would sweep about 200 rows a second on that disk. Setting cold rows aside, to be deleted when they arrive, saves a second look at the index. But a pass could then end before its rows were read,
+and an index entry would seem stale whenever a client had written its key meanwhile. A fetch that is only advice changes no decision.
+
+**Tests.** `TestTheSweepDoesNotWaitForTheDisk`. The simulation's sweeps now go through the fetch too.
+
+**Cost.** A due row that is not in the row cache is looked up twice. **What remains:** the loop still seeks in the expiry index, reads a purge's first block and searches a feed for what to trim. Each is a few reads, and is followed by that rest.
+A repeated scan still reads the keys that were written into its dead stretch.
