@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
@@ -40,7 +41,7 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	h.machine.site.tracef(h.machine, "logs: %s", text)
 	// A backfill would repair a standby that was given up for no reason, so no later check would notice.
 	falseAlarm := record.Message == stream.LostData && !h.machine.site.globe.excusesLoss(record)
-	if record.Message == replica.StaleExpiryIndex || falseAlarm {
+	if record.Message == replica.StaleExpiryIndex || record.Message == directory.BrokenRule || falseAlarm {
 		h.machine.site.failf("%v logged: %s", h.machine, text)
 	}
 	return nil

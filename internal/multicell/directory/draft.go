@@ -66,7 +66,7 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
 	old := d.Map.Spans[i]
 	if err := s.CheckFollows(old); err != nil {
-		panic(err)
+		panic(brokenRule{err})
 	}
 	s = s.WithDoubtsOf(old)
 	s.Holders = d.Map.HoldersOf(s)

@@ -233,6 +233,9 @@ func (w *world) checkOneHome() {
 	if w.unchecked {
 		return
 	}
+	if w.current != nil && w.current.dropped.why != nil {
+		w.failf("%v", w.current.dropped.why)
+	}
 	var serving []fleet.Span
 	for _, c := range w.cells {
 		for _, s := range c.homes {

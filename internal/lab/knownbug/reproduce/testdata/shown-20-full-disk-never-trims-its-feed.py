@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Another file takes a disk's last room. The feed's 100 MiB then pass their retention, and are never trimmed, so writes stay refused.
 
-The file grows until deletes are refused too. In the control it stops once puts are refused.
+The file leaves so little that deletes are refused too. In the control, only puts are.
 """
 
 import os
@@ -10,6 +10,8 @@ import time
 
 from lib.devfleet import BRISK_NODES, Fleet, b64
 from lib.scene import CONTROL, Json, NoScene, Verdict, faults, judge, say, until, within
+
+LEFT_MIB = 50 if CONTROL else 24
 
 
 def scene() -> Verdict:
@@ -22,7 +24,7 @@ def scene() -> Verdict:
     def refused(method: str, **more: Json) -> bool:
         return bool(f.call(node, "StoreService/" + method, dict(table="pages", key="probe", **more), 1)[1].get("code") == "disk_full")
 
-    for n in range(200):
+    for _ in range(200):
         until(
             20,
             "a put",
@@ -30,16 +32,12 @@ def scene() -> Verdict:
         )
     wrote = time.time()
 
-    def full() -> bool:
-        # A node that is short of space compacts its store, so a first refusal may pass.
-        return not within(6, lambda: not (refused("Put", value="x") if CONTROL else refused("Delete")), 1)
-
-    while not full():
-        for path in f.disks:
-            with open(os.path.join(path, "other"), "ab") as file:
-                free = shutil.disk_usage(path).free >> 20
-                file.write(bytes((free - 160 if free > 180 else 15 if free > 35 else 0) << 20))
-        time.sleep(1.5)
+    time.sleep(10)  # Flushes and compactions end, so that what is free stays so.
+    for path in f.disks:
+        with open(os.path.join(path, "other"), "wb") as file:
+            file.write(bytes(shutil.disk_usage(path).free - (LEFT_MIB << 20)))
+    if not within(6, lambda: refused("Put", value="x") if CONTROL else refused("Delete"), 0.1):
+        raise NoScene("the disks did not look full")
     if time.time() > began + 78:
         raise NoScene("the disks were not full before the feed's first changes were due")
     say(f"the disks have {f.used_mib()} MiB; expected: the feed is trimmed after 80 s, and writes are taken again")
