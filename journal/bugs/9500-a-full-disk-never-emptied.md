@@ -15,3 +15,6 @@ On such disks it never moves an expired value to the delete log. The log gives w
 Both scripts stay in `TestACellOutlivesWhatFillsItsDisks`.
 
 **Cost.** A follower with no space at all, whose leader has some, may spend its reserve on the sweep until it reports that nearly gone.
+
+**The first script of shown-20 no longer sets its scene.** It grew its foreign file until deletes stayed refused. With the fix, the feed gives its space up, and the file takes that too, until the store has 5 MiB.
+The script now writes the file once. It fails on the last release, and passes with the fix.

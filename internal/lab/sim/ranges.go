@@ -212,7 +212,9 @@ func (rs *ranges) compare(h *history, c contents) {
 
 // wasGivenUp reports whether some contents are from before a trust, which put another entry at their index.
 func (rs *ranges) wasGivenUp(h *history, old, replacement contents) bool {
-	return old.state.Term <= rs.outlived[holding{old.holder, h.ID}] &&
+	// An old log may bring out a split only after the trust has revived that part from an earlier copy.
+	bornLate := old.state.Index == 1 && rs.site.lostHistory
+	return (bornLate || old.state.Term <= rs.outlived[holding{old.holder, h.ID}]) &&
 		cell.TrustEpochOf(old.state.Term) < cell.TrustEpochOf(replacement.state.Term)
 }
 

@@ -27,6 +27,11 @@ func (h *Host) startStored(states []store.State) {
 			h.roster.whole = false // A lost log may have had splits, so the node cannot say which ranges it has never held.
 		}
 	}
+	// A new replica is stored before its log, so a crash would leave it beside an empty one. This is synced together with the marks
+	// above, and before a new disk counts as whole. A store that is set aside has yet to learn whether its log is gone.
+	if !h.config.HasStoreAside {
+		h.config.Log.MarkInUse()
+	}
 }
 
 func (h *Host) hasLostLog(state store.State, wasWhole bool) bool {
