@@ -28,7 +28,7 @@ func nextRelease(gate string) []edit {
 	}
 	writer := []edit{
 		{serve, "import (", "import (\n\t\"github.com/cellstone/cellstone/internal/model/release\""},
-		{serve, "t.entry = append(t.entry[:0], entryEffects)", "t.entry = append(t.entry[:0], entryEffects)\n\tif " + gate + " {\n\t\tt.entry[0] = 200\n\t}"},
+		{serve, "r.env.entry = entry //", "if " + gate + " {\n\t\t\tentry[0] = 200\n\t\t}\n\t\tr.env.entry = entry //"},
 	}
 	return slices.Concat(readers, writer)
 }
