@@ -4,13 +4,14 @@ An independent test of one cell let 5,000 keys a second expire that were not in 
 
 **Cause.** The sweep read each row on the event loop, and a page ended only after 256 or 512 of them.
 
-**Fix.** A page stops at the first row that is not in memory, and lists those that it would read next. Up to eight readers fetch them in the background, and the next page goes on. A node starts no page while 16 are at work.
+**Fix.** A page stops at the first row that has not been fetched, and lists those that it would read next. Up to eight readers fetch them in the background, and the next page goes on. A node starts no page while 16 are at work.
 Any page, a purge's too, also ends after 5 ms. After such a page the node's other ranges wait four times as long, since hundreds of short pages would fill the loop as well.
 
 **Options.** Time alone would sweep about 200 rows a second on that disk. Setting cold rows aside, to be deleted when they arrive, saves a second look at the index. But a pass could then end before its rows were read,
 and an index entry would seem stale whenever a client had written its key meanwhile. A fetch that is only advice changes no decision.
+The first version skipped the fetch for rows in the cache. What is there depends on a random hash, so a seed no longer gave the same run twice. Always fetching is simpler, and moves those lookups off the loop too.
 
 **Tests.** `TestTheSweepDoesNotWaitForTheDisk`. The simulation's sweeps now go through the fetch too.
 
-**Cost.** A due row that is not in the row cache is looked up twice. **What remains:** the loop still seeks in the expiry index, reads a purge's first block and searches a feed for what to trim. Each is a few reads, and is followed by that rest.
+**Cost.** Each page waits for a goroutine, and each row is looked up twice. **What remains:** the loop still seeks in the expiry index, reads a purge's first block and searches a feed for what to trim. Each is a few reads, and is followed by that rest.
 A repeated scan still reads the keys that were written into its dead stretch.

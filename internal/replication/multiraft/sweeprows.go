@@ -3,7 +3,6 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -19,10 +18,6 @@ const (
 	maxSweepReaders = 16
 )
 
-func (s services) IsInMemory(table keyspace.TableID, p keyspace.Position, key []byte) bool {
-	return len(s.h.config.Store.Misses(slices.Values([]store.Key{{Table: table, Position: p, Key: key}}))) == 0
-}
-
 func (s services) MayFetchRows() bool { return s.h.sweepReaders < maxSweepReaders }
 
 func (s services) FetchRows(r *replica.Replica, rows []eval.Keyed, then func()) {
@@ -30,14 +25,11 @@ func (s services) FetchRows(r *replica.Replica, rows []eval.Keyed, then func()) 
 	for i, row := range rows {
 		keys[i] = store.Key{Table: r.Range().Bounds.Table, Position: row.Position, Key: row.Key}
 	}
-	parts := slices.Collect(slices.Chunk(s.h.config.Store.Misses(slices.Values(keys)), rowsPerSweepReader))
-	if len(parts) == 0 {
-		parts = append(parts, nil) // The caller is in the middle of its turn.
-	}
-	left := len(parts)
-	s.h.sweepReaders += left
-	for _, misses := range parts {
-		s.Background(func() error { return s.h.config.Store.Fetch(misses) }, func() {
+	st, left := s.h.config.Store, 0
+	for part := range slices.Chunk(keys, rowsPerSweepReader) {
+		left++
+		s.h.sweepReaders++
+		s.Background(func() error { return st.Fetch(st.Misses(slices.Values(part))) }, func() {
 			s.h.sweepReaders--
 			if left--; left == 0 {
 				s.resume(r, then)()

@@ -5,22 +5,14 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// This file keeps the sweep from holding up the node's other work while a disk reads. A page stops at the first row that is not in
-// memory, and lists the rows that it would read next. The caller has those fetched elsewhere, and the next page goes on.
+// This file keeps the sweep from holding up the node's other work while a disk reads. A page stops at the first row that has not
+// been fetched, and lists the rows that it would read next. The caller has those fetched elsewhere, and the next page goes on.
 // That changes only when a row is read. See journal/bugs/9501.
 
 // SweepPageTime ends a page whatever it waits for: the expiry index, a purge's rows, or a fetched row that has left memory again.
 const SweepPageTime = 5 * time.Millisecond
-
-// A Disk tells the sweep what its reads cost.
-type Disk interface {
-	Stopwatch() time.Duration // It runs on during a page.
-	IsInMemory(table keyspace.TableID, p keyspace.Position, key []byte) bool
-}
 
 type coldRows struct {
 	wanted  []Keyed
@@ -41,21 +33,17 @@ func (e *Evaluator) TakeColdRows() []Keyed {
 
 // isCold reports whether the sweep should have a row fetched before it reads it.
 func (e *Evaluator) isCold(row Keyed) bool {
-	disk := e.limits.Disk
-	if disk == nil || e.cold.fetched[xxhash.Sum64(row.Key)] || e.view.change(row.Position, row.Key) != nil {
-		return false
-	}
-	return !disk.IsInMemory(e.bounds.Table, row.Position, row.Key)
+	return e.limits.Stopwatch != nil && !e.cold.fetched[xxhash.Sum64(row.Key)] && e.view.change(row.Position, row.Key) == nil
 }
 
 // pageTimer returns a function that reports whether a page that begins now has had its time.
 func (e *Evaluator) pageTimer() (overdue func() bool) {
-	disk := e.limits.Disk
-	if disk == nil {
+	stopwatch := e.limits.Stopwatch
+	if stopwatch == nil {
 		return func() bool { return false }
 	}
-	end := disk.Stopwatch() + SweepPageTime
-	return func() bool { return disk.Stopwatch() > end }
+	end := stopwatch() + SweepPageTime
+	return func() bool { return stopwatch() > end }
 }
 
 // untilOverdue ends some rows with a gap, once a page has had its time and at least one row.

@@ -21,8 +21,6 @@ type slowDisk struct {
 
 func (d *slowDisk) Stopwatch() time.Duration { return d.waited }
 
-func (d *slowDisk) IsInMemory(keyspace.TableID, keyspace.Position, []byte) bool { return false }
-
 func (d *slowDisk) Row(table keyspace.TableID, p keyspace.Position, key []byte) (eval.Row, bool, error) {
 	if !d.fetched[string(key)] {
 		d.waited += time.Millisecond
@@ -40,7 +38,7 @@ func TestTheSweepDoesNotWaitForTheDisk(t *testing.T) {
 			}
 			r.catchUp()
 			disk := &slowDisk{Reader: r.store, fetched: map[string]bool{}}
-			r.leader = eval.New(disk, r.state.Range.Bounds, r.state.Meta, eval.Limits{RetryWindow: retryWindow, Disk: disk}, r.now)
+			r.leader = eval.New(disk, r.state.Range.Bounds, r.state.Meta, eval.Limits{RetryWindow: retryWindow, Stopwatch: disk.Stopwatch}, r.now)
 			for due := scheduled; due; r.catchUp() {
 				due, _ = r.sweep()
 			}
