@@ -18,3 +18,6 @@ Both scripts stay in `TestACellOutlivesWhatFillsItsDisks`.
 
 **The first script of shown-20 no longer sets its scene.** It grew its foreign file until deletes stayed refused. With the fix, the feed gives its space up, and the file takes that too, until the store has 5 MiB.
 The script now writes the file once. It fails on the last release, and passes with the fix.
+
+**What remains** is full-follower-1, which the new test's model showed once only one disk was small. An exhausted follower takes no entries while its range can do without it, and a log cannot skip to its deletes.
+To let it go on until no room is left only moves the line, and takes the room that a compaction needs. It would have to erase its replica and be copied again, and nothing tells it beforehand that the live rows fit. That was not built.

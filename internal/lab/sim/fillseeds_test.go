@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -27,7 +28,8 @@ const (
 type smallDisks struct {
 	*site
 	table   keyspace.TableID
-	foreign int // What another program has taken of each.
+	foreign int      // What another program has taken of each.
+	only    *machine // If it is set, the other disks are large.
 	used    map[*machine]int
 	worst   multiraft.Space
 	removed bool
@@ -64,7 +66,7 @@ func (d *smallDisks) measure(m *machine) {
 		}
 		return nil
 	}, func() {
-		if d.used[m] = used; !d.removed {
+		if d.used[m] = used; !d.removed && (d.only == nil || d.only == m) {
 			d.grade(m, max(0, smallDisk-used-d.foreign))
 		}
 		d.after(d.between(100*ms, 300*ms), func() { d.measure(m) })
@@ -188,6 +190,28 @@ func TestStoryADiskThatAnyKindOfRecordHasFilledEmptiesUnaided(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cell has no other node to move the replica to.
+func TestStoryOneFullDiskOfThreeEmptiesOnceItsRowsHaveExpired(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "full-follower-1", Symptom: `the disk still has \d+ bytes of rows that have expired`}) {
+		return
+	}
+	const life, size = 20 * time.Second, 8 << 10
+	settings := threeNodes()
+	settings.logSize, settings.policy.RangesPerNode, settings.policy.SplitSize = 64<<20, 0, 1<<30
+	tellSeeds(t, *firstSeed, seedsToRun(1), settings, func(st *stage) {
+		table, _ := st.latest.Table(cell.DefaultTable)
+		disks := st.shrinkDisks(table.ID)
+		_, _, disks.only = st.cast()
+		f := &filler{world: st.world, send: st.sendToDefaultTable, tag: strings.TrimSuffix(st.family.Prefix, "/")}
+		for i := 0; disks.worst < multiraft.Exhausted; i++ {
+			f.run(st.leader().process.time().Wall, f.put(i, size, life))
+		}
+		st.wait(3 * life)
+		st.must(disks.only.space == multiraft.Roomy, "the disk still has %d bytes of rows that have expired", disks.used[disks.only])
+		disks.remove()
+	})
 }
 
 func TestStorySessionsBesideADeadStandbyNeverFillTheDisks(t *testing.T) {
