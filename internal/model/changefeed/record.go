@@ -46,6 +46,11 @@ func (b *block) add(c *Change) {
 
 // visitBlock lends each change of an encoded block to visit. Keys and values alias the block.
 func visitBlock(encoded []byte, visit func(*Change)) error {
+	return visitBlockAt(encoded, func(c *Change, _ int) { visit(c) })
+}
+
+// visitBlockAt also tells visit how many bytes follow the change's value.
+func visitBlockAt(encoded []byte, visit func(c *Change, left int)) error {
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -57,7 +62,7 @@ func visitBlock(encoded []byte, visit func(*Change)) error {
 			Version: base + kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes(),
 		}
 		if r.Err() == nil {
-			visit(c)
+			visit(c, r.Len())
 		}
 	}
 	return r.Err()
@@ -116,6 +121,17 @@ func parseRecord(value []byte) (record, error) {
 	parsed := record{previous: readStamp(r), stamp: readStamp(r), last: keyspace.Position(r.Word())}
 	parsed.time, parsed.end, parsed.block = parsed.stamp.Clock-kv.Timestamp(r.Int()), r.Uint(), r.Rest()
 	return parsed, r.Err()
+}
+
+// VisitValues calls visit with the key and the value of each change in a row, if that is a record, and with where in the row the
+// value begins. It stops at any damage.
+func VisitValues(p keyspace.Position, rowKey, row []byte, visit func(key, value []byte, offset int)) {
+	if len(rowKey) != recordKeySize || !kv.IsFeedKey(p, rowKey) {
+		return
+	}
+	if r, err := parseRecord(row); err == nil {
+		_ = visitBlockAt(r.block, func(c *Change, left int) { visit(c.Key, c.Value, len(row)-left-len(c.Value)) })
+	}
 }
 
 // A head is the row that describes a log. It is never deleted.

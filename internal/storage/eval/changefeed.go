@@ -125,7 +125,7 @@ func (e *Evaluator) record(c *Change) {
 
 // feedSizeOf bounds what the feed stores for one operation, which may replace an expired row. The first also pays for the head.
 func (e *Evaluator) feedSizeOf(c *Change, replacesExpired bool) int {
-	size := changeSize(c.Key, c.Row.Value) + feedRecordSize
+	size := changeSize(c.Key, nil) + feedCopySize(c.Row.Value) + feedRecordSize
 	if replacesExpired {
 		size += changeSize(c.Key, nil) + feedRecordSize
 	}

@@ -47,7 +47,8 @@ const (
 	changeSuperseded
 	changeSwept
 	changeCarried
-	changeFlags = 1<<iota - 1
+	changeBorrows // See borrowed.go.
+	changeFlags   = 1<<iota - 1
 )
 
 const (
@@ -147,13 +148,25 @@ func ReadMeta(r *codec.Reader) Meta {
 
 // AppendEffects appends the encoding of e.
 func AppendEffects(b []byte, e *Effects) []byte {
+	if plain := e.appendWith(b, false); len(plain)-len(b) <= MaxEntrySize {
+		return plain
+	}
+	return e.appendWith(b, true)
+}
+
+func (e *Effects) appendWith(b []byte, loans bool) []byte {
 	haveLasting := slices.ContainsFunc(e.Retries, func(r Retry) bool { return r.Lasting })
 	b = codec.AppendUint(AppendMeta(b, e.Meta), codec.Flag(e.ClearSlot, effectsClearSlot)|codec.Flag(e.Ship, effectsShip)|codec.Flag(e.Trim, effectsTrim)|
 		codec.Flag(e.DropKept, effectsDropKept)|codec.Flag(len(e.Kept) > 0, effectsHaveKept)|
 		codec.Flag(e.ClearOwnIDSlot, effectsClearOwnIDSlot)|codec.Flag(haveLasting, effectsHaveLasting)|
 		codec.Flag(e.DeleteLog.Clear[0], effectsClearFirstDeletes)|codec.Flag(e.DeleteLog.Clear[1], effectsClearSecondDeletes)|
 		codec.Flag(e.DeleteLog.Add, effectsLogDeletes))
-	b = codec.AppendUint(e.appendChanges(b, e.Changes), len(e.Retries))
+	if loans {
+		b = e.appendBorrowing(b, e.Changes)
+	} else {
+		b = e.appendChanges(b, e.Changes)
+	}
+	b = codec.AppendUint(b, len(e.Retries))
 	for i := range e.Retries {
 		retry := &e.Retries[i]
 		b = AppendRetry(b, retry)
@@ -173,14 +186,17 @@ func AppendEffects(b []byte, e *Effects) []byte {
 func (e *Effects) appendChanges(b []byte, changes []Change) []byte {
 	b = codec.AppendUint(b, len(changes))
 	for i := range changes {
-		c := &changes[i]
-		b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
-		b = codec.AppendUint(b, codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|
-			codec.Flag(c.Superseded, changeSuperseded)|codec.Flag(c.Swept, changeSwept)|codec.Flag(c.Row.Carried, changeCarried))
-		b = codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
-		b = codec.AppendBytes(b, c.Row.Value)
+		b = codec.AppendBytes(e.appendChangeHead(b, &changes[i], 0), changes[i].Row.Value)
 	}
 	return b
+}
+
+// appendChangeHead appends all of a change but its value, with some more flags.
+func (e *Effects) appendChangeHead(b []byte, c *Change, flags uint64) []byte {
+	b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
+	b = codec.AppendUint(b, flags|codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|
+		codec.Flag(c.Superseded, changeSuperseded)|codec.Flag(c.Swept, changeSwept)|codec.Flag(c.Row.Carried, changeCarried))
+	return codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
 }
 
 const smallestItem = 8
@@ -226,19 +242,22 @@ func (e *Effects) readRows(r *codec.Reader) (rows []Change) {
 	return rows
 }
 
-// ReadChange decodes a change of the entry that has some Meta.Clock. It aliases the input.
+// ReadChange decodes a change of the entry that has some Meta.Clock. It aliases the input, which must reach to the end of the entry.
 func ReadChange(r *codec.Reader, clock kv.Timestamp) Change {
 	p, key := ReadChangedKey(r)
 	flags := r.UintUpTo(changeFlags)
-	return Change{
+	c := Change{
 		Position: p, Key: key,
 		Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
 		Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
-		Row: Row{
-			Version: clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes(),
-			Carried: flags&changeCarried != 0,
-		},
+		Row: Row{Version: clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Carried: flags&changeCarried != 0},
 	}
+	if flags&changeBorrows != 0 {
+		c.Row.Value = readBorrowed(r)
+	} else {
+		c.Row.Value = r.Bytes()
+	}
+	return c
 }
 
 // ReadChangedKey decodes only the start of a change.

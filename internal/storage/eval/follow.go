@@ -124,7 +124,7 @@ func (e *copyWriter) apply(a Apply, encoded []byte) (Applied, error) {
 		if err != nil {
 			return Applied{}, err
 		}
-		if answer.Done = renewed && e.hasRoomFor(contentsSize(&s.effects)); !answer.Done {
+		if answer.Done = renewed && (e.size == 0 || e.hasRoomFor(contentsSize(&s.effects))); !answer.Done {
 			break
 		}
 		e.take(&s.effects)

@@ -21,6 +21,9 @@ import (
 //
 // A standby's apply is the exception to the third part. It must keep each of the home's entries whole, and such an
 // entry may be a full batch and a command. So it asks hasRoomFor, and an empty batch has room for any entry.
+//
+// A command's limit leaves out the feed's copies of its values, which the encoding shares with the rows if it must (see
+// borrowed.go). Evaluator.size counts those, and so may pass the bound, although the entry does not.
 const (
 	// BatchSize is the size at which a batch is Full. It is large enough that the cost of a Raft round no longer
 	// matters, and small enough that an entry holds up a gigabit link for only 4 ms.
@@ -75,7 +78,7 @@ type writeSize struct {
 	written int // The rows that it puts, deletes or gives a new expiry.
 	kept    int // The rows that those replace, if a backup still needs them.
 	answer  int // Its dedup record.
-	feed    int // The copy of its changes in the table's change feed.
+	feed    int // The copy of its changes in the table's change feed. See feedCopySize.
 }
 
 // newWriteSize begins the sum for a command, which is recorded if it will have a dedup record.
@@ -117,7 +120,7 @@ func (w *writeSize) refusal(index int) kv.Result {
 
 // assertBounded stops the process rather than propose an entry that could never be sent.
 func assertBounded(encoded, counted int) {
-	if encoded > counted+maxHeaderSize || counted > maxBatchContents {
+	if encoded > min(counted+maxHeaderSize, MaxEntrySize) {
 		panic(fmt.Sprintf("eval: an entry of %d bytes was counted as %d, and the limit is %d",
 			encoded, counted, MaxEntrySize))
 	}

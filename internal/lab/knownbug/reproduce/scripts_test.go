@@ -42,7 +42,6 @@ var scripts = []script{
 	{command: "shown-13-dead-cell-holds-up-an-old-cursors-other-keys.py", bug: knownbug.Bug{ID: "shown-13", Symptom: verdict, Soak: true}},
 	{command: "api-3-listing-stops-at-its-own-cursor.py", load: "holds", bug: knownbug.Bug{ID: "api-3", Symptom: verdict, Soak: true}},
 	{command: "ops-11-drop-of-a-shared-table-waits-for-a-lost-standby.py", bug: knownbug.Bug{ID: "ops-11", Symptom: verdict, Soak: true}},
-	{command: "shown-18-feed-halves-what-a-request-may-store.py", bug: knownbug.Bug{ID: "shown-18", Symptom: verdict, Soak: true}},
 
 	// Jobs.
 	{command: "tasks-10-schedule-stops-while-another-cell-is-down.py", bug: knownbug.Bug{ID: "tasks-10", Symptom: verdict, Soak: true}},
