@@ -21,3 +21,12 @@ The two callers that had not asked for those values go on without them. An impor
 The mark for wire-1 demanded that no GET of 2,000 bytes is ever stored. It now demands that of a range with no room for answers, and that no command fails.
 
 **Cost.** One sum over a write's items. At the bound, a mixed Redis pipeline takes about two round trips for each command.
+
+Checkout at 100,000 writes a second for 15 s, on two cells of three nodes and 32 quiet cores. The candidate also has the bound on the delete log, and the shared buffers of [9502](bugs/9502-each-leader-kept-its-largest-write.md). The two programs took turns.
+
+| | Writes for each core-second | p99, ms |
+| --- | --- | --- |
+| Before | 12,410, 15,778, 16,446 | 93.7, 14.8, 14.5 |
+| After | 16,174, 16,488, 16,713 | 16.3, 17.2, 15.7 |
+
+The first run was disturbed. The rest show no cost in CPU time, and a p99 about 1.5 ms higher, which three runs cannot tell from noise.
