@@ -46,6 +46,7 @@ var layers = []layer{
 	{name: "planted bugs", packages: "lab/mutants", imports: "builds"},
 	{name: "builds", packages: "lab/gocmd"},
 	{name: "simulated time for tests", packages: "lab/bubble"},
+	{name: "seeds of searches", packages: "lab/seedrange"},
 	{name: "loads of known bugs", packages: "lab/knownbug/reproduce/load", imports: "client"},
 	{name: "expectations", packages: "lab/knownbug"},
 	{name: "pinned formats", packages: "lab/golden", imports: "values"},

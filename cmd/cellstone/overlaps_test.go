@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/lab/seedrange"
 	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
@@ -115,6 +116,7 @@ type overlap struct {
 	dice    *rand.Rand
 	name    string
 	restore []string
+	spent   map[string]bool // The keys that clients have deleted.
 }
 
 // launch starts a run through a trap. It returns the process, and a channel that is closed once that has ended.
@@ -158,11 +160,12 @@ func (o overlap) strand(requests []string) (release func()) {
 	}
 }
 
-// play takes the requests of a whole run, what clients do after the restore, and what must then stay as it is.
-func (o overlap) play(requests []string, use func(whole bool), state func() string) {
+// play takes the requests of a whole run, what clients do during the restore and after it, and what must then stay as it is.
+func (o overlap) play(requests []string, meanwhile func(), use func(whole bool), state func() string) {
 	var releases []func()
 	for range 1 + o.dice.IntN(2) {
 		releases = append(releases, o.strand(requests))
+		meanwhile()
 	}
 	whole := o.dice.IntN(3) > 0 || o.ok("backup", "abandon").object()["abandoned"] == false
 	if whole {
@@ -194,8 +197,16 @@ func (o overlap) keys() string {
 	return fmt.Sprint(keys)
 }
 
+// spendKey tries to delete a key that a run may have loaded.
+func (o overlap) spendKey() {
+	if key := []string{"a", "c"}[o.dice.IntN(2)]; o.keys() != "no table" && o.run("delete", key, "--table="+o.name, "--timeout=2m").object()["found"] == true {
+		o.spent[key] = true
+	}
+}
+
 func (o overlap) useTable(whole bool) {
-	if keys := o.keys(); whole && keys != "[a b c]" {
+	unspent := slices.DeleteFunc([]string{"a", "b", "c"}, func(key string) bool { return o.spent[key] })
+	if keys := o.keys(); whole && keys != fmt.Sprint(unspent) {
 		o.t.Errorf("%s: the restore has left %s", o.name, keys)
 	} else if keys == "no table" {
 		return
@@ -228,9 +239,9 @@ func (o overlap) useInventory(whole bool) {
 
 func TestSeedsOfRestoresThatArePausedKilledAndRepeated(t *testing.T) {
 	t.Parallel()
-	first, seeds := uint64(1), uint64(16)
+	first, count := uint64(1), uint64(16)
 	if os.Getenv("CELLSTONE_SOAK") != "" {
-		first, seeds = rand.Uint64N(1e9), 40
+		first, count = rand.Uint64N(1e9), 40
 	}
 	for _, cells := range []string{"--cells=1", "--cells=2"} {
 		t.Run(cells, func(t *testing.T) {
@@ -245,7 +256,7 @@ func TestSeedsOfRestoresThatArePausedKilledAndRepeated(t *testing.T) {
 			sh.ok("backup", "create", dir)
 			story := func(flag string, seed uint64) overlap {
 				name := fmt.Sprint(flag, seed)
-				return overlap{sh, rand.New(rand.NewPCG(seed, 0)), name, []string{"backup", "restore", dir, "--" + flag + "=default", "--as=" + name}}
+				return overlap{sh, rand.New(rand.NewPCG(seed, 0)), name, []string{"backup", "restore", dir, "--" + flag + "=default", "--as=" + name}, map[string]bool{}}
 			}
 			requestsOf := func(flag string) []string {
 				tr, _, ended := story(flag, 0).launch(moment{})
@@ -255,13 +266,13 @@ func TestSeedsOfRestoresThatArePausedKilledAndRepeated(t *testing.T) {
 				return slices.Clone(tr.passed)
 			}
 			ofTable, ofInventory := requestsOf("table"), requestsOf("inventory")
-			for seed := first; seed < first+seeds; seed++ {
+			for seed := range seedrange.Of(t, first, count) {
 				if seed%2 == 0 {
 					o := story("table", seed)
-					o.play(ofTable, o.useTable, o.keys)
+					o.play(ofTable, o.spendKey, o.useTable, o.keys)
 				} else {
 					o := story("inventory", seed)
-					o.play(ofInventory, o.useInventory, o.books)
+					o.play(ofInventory, func() {}, o.useInventory, o.books)
 				}
 			}
 		})

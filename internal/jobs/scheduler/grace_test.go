@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/seedrange"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
@@ -73,7 +74,7 @@ func TestSpreadingLeavesAStoppingTaskWithTheShardThatWaitsForIt(t *testing.T) {
 
 // Operators give every kind of command while shards move, and while tasks that are slow to stop use their grace.
 func TestCommandsDuringMovesRunNoTaskTwice(t *testing.T) {
-	for seed := range 4 * *seeds {
+	for seed := range seedrange.Of(t, 0, 4**seeds) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			tr := newTrial(seed, t.Fatalf, func(string, ...any) {})

@@ -38,9 +38,9 @@ type Bug struct {
 // An edit replaces text that occurs exactly once in a file of the module.
 type edit struct{ file, old, new string }
 
-// All returns the Bugs, the Recorded bugs, the Unguarded builds, the one with all the MissingChecks, and the later releases.
+// All returns the Bugs, the Recorded and Mixed bugs, the Unguarded builds, the one with all the MissingChecks, and the later releases.
 func All() []Bug {
-	return slices.Concat(Bugs, Recorded, Unguarded, []Bug{AllMissingChecks(), NextRelease, UngatedRelease})
+	return slices.Concat(Bugs, Recorded, bugsOf(Mixed), Unguarded, []Bug{AllMissingChecks(), NextRelease, UngatedRelease})
 }
 
 // Named finds one of All.

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/seedrange"
 	"github.com/cellstone/cellstone/internal/model/changefeed"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
@@ -204,11 +205,11 @@ type heldRequest struct {
 
 // Increments are paused or stopped at any request, which the storage carries out at any later time. Others run meanwhile.
 func TestSeedsOfBackupsThatArePausedStoppedAndRepeated(t *testing.T) {
-	seeds := uint64(60)
+	count := uint64(60)
 	if os.Getenv("CELLSTONE_SOAK") != "" {
-		seeds = 2000
+		count = 2000
 	}
-	for seed := range seeds {
+	for seed := range seedrange.Of(t, 0, count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playBackups(t, rand.New(rand.NewPCG(seed, 0))) })
 	}
 }
