@@ -31,6 +31,7 @@ func (s *inventoryState) newCartID(d *inventoryDriver, cell string, customer *st
 	if err != nil {
 		return inventory.CartID{}, err
 	}
+	d.meetHomeOf(usable[0])
 	born := s.router.dateIn(func() *cellState { return s.homeOfShard(usable[0]) })
 	random := rand.Uint64
 	if customer != nil {

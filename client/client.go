@@ -111,6 +111,10 @@ type Config struct {
 	// Watermarks may be shared by several clients of one fleet. Their remote reads then never go
 	// backward, and their writes keep their order, as if they were one client. By default, each client has its own.
 	Watermarks *Watermarks
+
+	// Forwards is for a gateway, whose callers may use a cart through other clients as soon as they have its id. Every hold then
+	// reads its cart first.
+	Forwards bool
 }
 
 func (cfg Config) withDefaults() (Config, error) {
@@ -146,6 +150,8 @@ type Client struct {
 	router *router
 	ids    *idSource
 
+	forwards bool // See Config.
+
 	inventories sync.Map // From a name to its *inventoryState.
 }
 
@@ -159,7 +165,7 @@ func New(cfg Config) (*Client, error) {
 	clock := &idClock{wall: cfg.Now}
 	// Callers send their IDs in any order. A session of their own keeps that
 	// from spoiling the order of the IDs that the client makes for itself.
-	return &Client{router: newRouter(cfg, newIDSource(clock)), ids: newIDSource(clock)}, nil
+	return &Client{router: newRouter(cfg, newIDSource(clock)), ids: newIDSource(clock), forwards: cfg.Forwards}, nil
 }
 
 // Dial is New, but returns only once some node has accepted a connection, and has told the client of other nodes.

@@ -45,6 +45,9 @@ func (c Customer) Hold(ctx context.Context, id string, lines []Line, holdFor tim
 		return Cart{}, err
 	}
 	return c.inventory.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
+		if shard, err := d.state.layout().ShardOf(id); err == nil {
+			d.meetHomeOf(shard)
+		}
 		return d.state.protocol.ForCustomer(c.name).Hold(d, id, plainLines(lines), holdFor)
 	})
 }

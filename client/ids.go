@@ -104,7 +104,7 @@ func (c *idClock) confirm(by *cellState, now time.Time) {
 func (r *router) dateIn(where func() *cellState) kv.Timestamp {
 	clock := r.ids.clock
 	correction := clock.forCallers.Load()
-	if correction == nil {
+	if correction == nil || clock.date(correction).Sub(clock.date(nil)).Abs() <= clockAgreement { // It may have been put right since.
 		return clock.date(nil)
 	}
 	if cell := where(); cell != nil {

@@ -76,3 +76,23 @@ func TestACellWithAWrongTimeDoesNotDateTheCartsOfOtherCells(t *testing.T) {
 		want(t, "the error in the dates of carts, by their homes", fmt.Sprint(offsets), fmt.Sprint(map[string]time.Duration{"east": 0, "north": ahead}))
 	})
 }
+
+func TestAWrongClockDoesNotDateTheFirstCartOfACell(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		const ahead = time.Hour // So are this machine and its own cell, which has just started.
+		for _, cell := range []string{"east", "west", "north"} {
+			f.with(cell, func(c *fleetCell) {
+				c.statesTime, c.inventory = true, &wire.Inventory{Cells: []string{"east", "north", "west"}, Shards: 1}
+				c.refuse = func(cmd kv.Command) *kv.Result { return &kv.Result{Items: make([]kv.Item, len(cmd.Ops))} }
+			})
+		}
+		f.with("west", func(c *fleetCell) { c.timeOffset = ahead }) // It is home to no shard.
+		defer time.Sleep(time.Minute)
+		shop := f.client(Config{Now: func() time.Time { return time.Now().Add(ahead) }}, "west/1").Inventory("shop")
+		text, err := shop.NewCartID(t.Context(), InCell("east"))
+		id, _ := inventory.ParseCartID(text)
+		if off := id.Born.Sub(kv.TimestampOf(time.Now())); err != nil || off.Abs() > time.Second {
+			t.Errorf("the id is dated %v ahead; error %v", off, err)
+		}
+	})
+}

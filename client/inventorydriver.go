@@ -151,6 +151,47 @@ func (d *inventoryDriver) Wall() kv.Timestamp {
 	})
 }
 
+// meetingPatience is longer than a connection takes between regions.
+const meetingPatience = time.Second
+
+// meetHomeOf precedes the first date for a cell's carts. This machine's clock may be wrong, and nothing checks an id's date or a
+// hold's end when it is made, as a cell does a request ID's. So the client first hears the time from the shard's home, if it can.
+func (d *inventoryDriver) meetHomeOf(shard inventory.Shard) {
+	s := d.state
+	meeting, begun := s.meetings.Load(shard.Cell)
+	if !begun {
+		if meeting, begun = s.meetings.LoadOrStore(shard.Cell, make(chan struct{})); !begun {
+			go func() {
+				defer close(meeting.(chan struct{}))
+				s.hearTimeFrom(shard)
+			}()
+		}
+	}
+	select {
+	case <-meeting.(chan struct{}):
+	default:
+		d.Wait(meeting.(chan struct{}), min(meetingPatience, d.Remaining()/2))
+	}
+}
+
+func (s *inventoryState) hearTimeFrom(shard inventory.Shard) {
+	heard := func() bool {
+		home := s.homeOfShard(shard)
+		if home == nil {
+			return false
+		}
+		word := s.router.latestWordOf(home)
+		if word != nil {
+			s.router.ids.clock.welcomed(home, *word, time.Now())
+		}
+		return word != nil
+	}
+	if !heard() {
+		_ = s.protocol.CheckOpen(s.backgroundDriver(meetingPatience), shard) // The welcome has the time, whatever the answer.
+		heard()
+	}
+}
+
 // homeOfShard returns nil unless the client knows the cell that serves a shard.
 func (s *inventoryState) homeOfShard(shard inventory.Shard) *cellState {
 	if q := s.tables[inventory.Carts].queueFor(new(requestOptions), shard.Position()); q != nil {

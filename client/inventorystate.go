@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,7 @@ type inventoryState struct {
 	cells           cellChooser
 	silentCells     silentCells
 	cellChecks      singleflight.Group // See isDead.
+	meetings        sync.Map           // By the name of a cell, a channel that is closed once meetHomeOf has tried it.
 }
 
 // begin returns the driver for one call. If the call names a cell that the client has not heard of, it confirms the layout first.
@@ -73,6 +75,7 @@ func (c *Client) newInventoryState(name string, described *wire.Inventory) *inve
 		s.tables[table] = c.Table(table.Name(name))
 	}
 	s.protocol = inventory.New(s.layout)
+	s.protocol.Forwards = c.forwards
 	s.described.Store(described)
 	s.askedAt.Store(int64(time.Since(c.router.created)))
 	s.cells.init(s.rankCells(), s.probeCell)

@@ -94,3 +94,32 @@ func TestAnImportWhoseClaimMayBeStoredIsNotCalledRefused(t *testing.T) {
 		st.requireCode(inventory.Unknown, errorIn(st.inv.ImportStock(d, mugs(5), "delivery")))
 	})
 }
+
+// An electingDriver's first write is lost on its way, as when a leader goes.
+type electingDriver struct {
+	driver
+	lost *bool
+}
+
+func (d electingDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	if cmd.Writes() && !*d.lost {
+		*d.lost = true
+		return kv.Result{Code: kv.Interrupted}
+	}
+	return d.driver.Exec(table, cmd)
+}
+
+func TestAHoldOutlastsAnElectionThoughAnotherProcessHeldItsCartLast(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Second} { // Only gateways take turns at once.
+		tell(t, twoCells, func(st story) {
+			st.stock("mug", 4000)
+			c, handles := st.newCart(east, mugs(1)), []*inventory.Inventory{st.newHandle(), st.newHandle()}
+			handles[0].Forwards, handles[1].Forwards = pause == 0, pause == 0
+			for n := range int64(4) {
+				c.asked = append(c.asked, mugs(n+1))
+				st.requireCode("", errorIn(handles[n%2].Hold(electingDriver{st.driver(), new(bool)}, c.id, mugs(n+1), time.Minute)))
+				st.task.Sleep(pause)
+			}
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package inventorysim
 
 import (
+	"cmp"
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -68,4 +70,74 @@ func TestAKeyIsNotShownAsGoneUntilTheStandbyHasItsDelete(t *testing.T) {
 		row, err := st.inv.Key(st.driver(), "east", "ann", payment)
 		st.require(err == nil && !row.Found, "once the standby had the delete, a read gave %+v, %v", row, err)
 	})
+}
+
+// A busyDriver lets something happen before each of its commands.
+type busyDriver struct {
+	driver
+	happen func()
+}
+
+func (d busyDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	d.happen()
+	return d.driver.Exec(table, cmd)
+}
+
+func (d busyDriver) Each(n int, f func(inventory.Driver, int)) {
+	d.driver.Each(n, func(branch inventory.Driver, i int) { f(busyDriver{branch.(driver), d.happen}, i) })
+}
+
+func TestABusyCustomersKeysCanBeRead(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.makeDurable(east)
+		shard, orders := st.shard(east), 0
+		st.stalled[shard] = st.now + time.Hour
+		write := func() { // The standby is always one write behind.
+			shard.catchUp(len(shard.backlog))
+			orders++
+			counter := kv.Op{Kind: kv.Put, Key: []byte("{east/0}/own/ann/orders"), Value: fmt.Append(nil, orders), TTL: time.Hour}
+			shard.run(kv.Command{Ops: []kv.Op{counter, {Kind: kv.Put, Key: []byte("{east/0}/own/ann/"), TTL: time.Hour}}})
+		}
+		for key, want := range [][2]string{{"orders", "1"}, {"never-written", ""}} {
+			row, err := st.inv.Key(busyDriver{st.driver(), write}, "east", "ann", []byte(want[0]))
+			st.require(err == nil && string(row.Value) == want[1], "read %d gave %+v, %v", key, row, err)
+		}
+		delete(st.stalled, shard)
+	})
+}
+
+// A backup may have the shard as it is between any two commands.
+func TestAReplayNeverHasAnOrderWithoutItsCustomersKeys(t *testing.T) {
+	layout := twoCells
+	layout.WholeReplays = true
+	for _, pageSize := range []int{33, 1000} {
+		tell(t, layout, func(st story) {
+			st.stock("mug", 4000)
+			shard, count := st.shard(east), inventory.KeyOp{Customer: "ann", Op: kv.Op{Kind: kv.Add, Key: []byte("mugs"), By: 1, TTL: 24 * time.Hour}}
+			st.stalled[shard] = st.now + time.Hour
+			for range 150 {
+				c := st.newCart(east, mugs(1))
+				st.requireCode("", errorIn(st.inv.Place(st.driver(), c.id, c.lines, c.order, false, count)))
+			}
+			shard.failOver(st.now)
+			shard.addStandby()
+			clear(st.stalled)
+			orders := 0
+			compare := func() {
+				orders = 0
+				for key := range shard.primary {
+					if inventory.DescribesCart([]byte(key)) {
+						orders++
+					}
+				}
+				counted := cmp.Or(string(shard.primary["{east/0}/own/ann/mugs"].Value), "0")
+				st.require(counted == fmt.Sprint(orders), "the shard has %d orders, and their key counts %s", orders, counted)
+			}
+			st.requireCode("", st.inv.Reopen(busyDriver{st.driver(), compare}, east, uint64(shard.role.LossEpoch), shard.wholeSince,
+				func(_ inventory.Driver, _ uint64, place []byte) (inventory.DroppedPage, error) {
+					return shard.firstRetiredSince(0).page(place, pageSize), nil
+				}))
+			st.require(orders == 150, "the replay brought back %d orders", orders)
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/seedrange"
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
@@ -34,12 +35,12 @@ func playSeeds(t *testing.T, kind mistake, events []string) {
 		}
 		return
 	}
-	seeds := uint64(100)
+	count := uint64(100)
 	if os.Getenv("CELLSTONE_SOAK") != "" {
-		seeds = 10_000
+		count = 10_000
 	}
 	seen := tally{}
-	for seed := uint64(1); seed <= seeds; seed++ {
+	for seed := range seedrange.Of(t, 1, count) {
 		if failure := playSeed(seed, kind, seen, nil); failure != "" {
 			t.Fatalf("seed %d, %s", seed, failure)
 		}
@@ -94,6 +95,7 @@ func playSeedWith(seed uint64, m mistake, seen tally, logf func(string, ...any),
 	w := newWorld(seed, inventory.Layout{})
 	defer w.scheduler.Close()
 	w.layout = inventory.Layout{Cells: []string{"east", "west"}, ShardsPerCell: pick(w, 1, 1, 2), Keep: pick(w, 500*ms, 3*time.Second)}
+	w.layout.WholeReplays = seed%4 != 0
 	w.checker.items = []string{"cap", "mug"}[:pick(w, 1, 2, 2)]
 	w.mistake, w.logf, w.pageSize = m, logf, []int{2, 5, 1000}[seed%3]
 	s := &sale{world: w, seen: seen, acceptLoss: w.chance(0.4)}

@@ -130,7 +130,7 @@ func (s *span) addStandby() {
 func (s *span) run(cmd kv.Command) kv.Result {
 	cmd.Ops = slices.Clone(cmd.Ops)
 	for i := range cmd.Ops {
-		if op := &cmd.Ops[i]; op.If.Test == kv.IfConfirmed && s.standbyLacks(op.Key) { // The evaluator hears from no standby here.
+		if op := &cmd.Ops[i]; op.If.Test == kv.IfConfirmed && s.standbyLacks(op.Key) && !s.standbyHad(op.Key, op.If.Version) { // The evaluator hears from no standby here.
 			op.If.Test = kv.IfAbsent
 		} else if op.If.Test == kv.IfConfirmed {
 			op.If.Test = kv.Always
@@ -157,6 +157,10 @@ func (s *span) run(cmd kv.Command) kv.Result {
 
 func (s *span) standbyLacks(key []byte) bool {
 	return s.standby != nil && s.standby[string(key)].Version != s.primary[string(key)].Version
+}
+
+func (s *span) standbyHad(key []byte, version kv.Version) bool {
+	return version != 0 && s.standby[string(key)].Version >= version
 }
 
 // onceCopied calls f when the standby has all that has been written, and never if a failover comes first.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // InventoryLayout finds an inventory by its name. Every cell but a Newcomer has shards, whatever its duty.
@@ -22,6 +23,7 @@ func (m *Map) InventoryLayout(name string) (inventory.Layout, bool) {
 		}
 	}
 	layout.Generation, layout.Owners = uint64(carts.DurableIn), carts.Owners
+	layout.WholeReplays = m.Protocol >= release.Protocol15
 	layout.Kept = slices.ContainsFunc(m.Spans, func(s Span) bool { return s.Keeper != nil && s.Table == carts.Name })
 	layout.Cells = carts.RestoredCells.AddTo(layout.Cells)
 	return layout, true

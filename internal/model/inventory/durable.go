@@ -72,14 +72,28 @@ func (c call) checkShowable(shard Shard, id CartID, found storedCart) error {
 	if !found.durable || found.State == 0 || found.State == Held {
 		return nil
 	}
-	return c.checkConfirmed(shard, shard.cartKey(id), unchanged(found.row))
+	asRead := kv.Op{Kind: kv.Check, Key: shard.cartKey(id), If: unchanged(found.row)}
+	confirmed := kv.Op{Kind: kv.Check, Key: asRead.Key, If: kv.Condition{Test: kv.IfConfirmed}}
+	result, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(asRead, confirmed)})
+	if err == nil && result.Code == kv.ConditionFailed {
+		return errUnconfirmed
+	}
+	return err
 }
 
-// checkConfirmed tests that a row is as it was read, and that no failover to a standby can drop its value.
-func (c call) checkConfirmed(shard Shard, key []byte, asRead kv.Condition) error {
-	confirmed := kv.Op{Kind: kv.Check, Key: key, If: kv.Condition{Test: kv.IfConfirmed}}
-	result, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(kv.Op{Kind: kv.Check, Key: key, If: asRead}, confirmed)})
-	if err == nil && result.Code == kv.ConditionFailed {
+// awaitConfirmed returns once no failover can drop a version that was read in some epoch, however much has been written since.
+// The witness is a row that is written with it. A node of a70e083e tests that row's latest version instead.
+func (c call) awaitConfirmed(shard Shard, witness []byte, version kv.Version, epoch uint64) error {
+	confirmed := kv.Op{Kind: kv.Check, Key: witness, If: kv.Condition{Test: kv.IfConfirmed, Version: version}}
+	var result kv.Result
+	err := c.persist(func() (err error) {
+		result, err = c.execInShard(shard, kv.Command{Ops: shard.whileOpen(confirmed)})
+		if err == nil && result.Epoch == epoch && result.Code == kv.ConditionFailed {
+			return errUnconfirmed
+		}
+		return err
+	})
+	if err == nil && result.Epoch != epoch { // A failover may have dropped it.
 		return errUnconfirmed
 	}
 	return err

@@ -57,6 +57,9 @@ type HomeWatcher interface{ IsSilent(key []byte) bool }
 type Inventory struct {
 	Shopper // The shop's own.
 
+	// Forwards says that its callers may use other handles between two calls, as those of a gateway do. Set it before any call.
+	Forwards bool
+
 	layout    func() Layout
 	fetches   fetches
 	shortages shortages

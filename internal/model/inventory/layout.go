@@ -47,6 +47,7 @@ type Layout struct {
 	Kept          bool          // It has keepers, so a write that waits does not need its standby.
 	Restored      bool          // A restore of a backup created it.
 	Owners        bool          // A customer's cart stores whose it is.
+	WholeReplays  bool          // Every node can resume a replay that is whole. See replayMark.
 }
 
 // A CellList is the names of some cells, with slashes between them. Unlike a slice, it can be compared.

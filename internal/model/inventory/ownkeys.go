@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"hash/fnv"
 	"slices"
@@ -128,19 +129,16 @@ func (inv *Inventory) Key(d Driver, cell, customer string, name []byte) (found k
 		return found, err
 	}
 	err = c.persist(func() error {
-		result, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(get(key), get(shard.stampKey(customer)), get(shard.key(rowDurable)))})
+		read, err := c.execInShard(shard, kv.Command{Ops: shard.whileOpen(get(key), get(shard.stampKey(customer)), get(shard.key(rowDurable)))})
 		if err != nil {
 			return err
 		}
-		found = result.Items[1]
-		witness, row := key, found
-		if !found.Found {
-			witness, row = shard.stampKey(customer), result.Items[2]
-		}
-		if !result.Items[3].Found || !row.Found {
+		found = read.Items[1]
+		written := cmp.Or(found.Version, read.Items[2].Version)
+		if !read.Items[3].Found || written == 0 {
 			return nil
 		}
-		return c.checkConfirmed(shard, witness, hasVersion(row.Version))
+		return c.awaitConfirmed(shard, shard.stampKey(customer), written, read.Epoch)
 	})
 	return found, err
 }

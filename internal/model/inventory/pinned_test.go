@@ -37,7 +37,10 @@ func TestPinnedFormats(t *testing.T) {
 		f.Linef("key: %s", key)
 	}
 
-	golden.Sample(f, "a replay's mark", golden.Full[replayMark](), (*replayMark).encode,
+	mark := golden.Full[replayMark]()
+	f.Linef("a whole replay's mark: %x", mark.encode())
+	mark.whole = false
+	golden.Sample(f, "a replay's mark", mark, (*replayMark).encode,
 		func(b []byte) (replayMark, error) { return replayMarkIn(kv.Item{Found: true, Value: b}) })
 	golden.Sample(f, "dropped writes", []DroppedWrite{golden.Full[DroppedWrite]()}, func(writes *[]DroppedWrite) (b []byte) {
 		for _, w := range *writes {

@@ -57,10 +57,18 @@ type replayMark struct {
 	batches int    // How many of that page's have been.
 	torn    bool   // The shard has half a transaction, so the rest must follow.
 	writes  uint64 // In the pages before.
+
+	// whole says that each of the page's commands has an order together with its customer's keys. A backup may be taken between any
+	// two, and its restore can repair the units, but not those keys. Up to protocol 14 a page is divided otherwise.
+	whole bool
 }
 
 func (m replayMark) encode() []byte {
-	return codec.AppendBytes(codec.AppendUint(codec.AppendBool(codec.AppendUint(nil, m.batches), m.torn), m.writes), m.place)
+	b := codec.AppendBytes(codec.AppendUint(codec.AppendBool(codec.AppendUint(nil, m.batches), m.torn), m.writes), m.place)
+	if m.whole {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 func replayMarkIn(row kv.Item) (m replayMark, _ error) {
@@ -69,13 +77,13 @@ func replayMarkIn(row kv.Item) (m replayMark, _ error) {
 	}
 	r := codec.NewReader(row.Value)
 	m.batches, m.torn, m.writes, m.place = int(r.UintUpTo(1<<30)), r.Bool(), r.Uint(), r.Bytes()
-	if r.Finish() != nil {
+	if m.whole = r.More() && r.Bool(); r.Finish() != nil {
 		return m, failf(Damaged, "the row of a replay cannot be decoded")
 	}
 	return m, nil
 }
 
-// replay goes on from a mark, and fetches each page while it writes the one before. It returns the row of the last mark.
+// replay goes on from a mark, and fetches each page while it writes the one before, unless that one needs it. It returns the row of the last mark.
 func (r reopening) replay(settled int64, stillSettled kv.Op, row kv.Item) (kv.Item, error) {
 	mark, err := replayMarkIn(row)
 	if err != nil {
@@ -85,15 +93,22 @@ func (r reopening) replay(settled int64, stillSettled kv.Op, row kv.Item) (kv.It
 	for err == nil {
 		var next DroppedPage
 		var fetchErr error
+		fetch, needsNext := len(page.Next) > 0, page.mayLackKeys()
+		if needsNext {
+			if next, err = r.salvage(r.Driver, uint64(settled), page.Next); err != nil {
+				break
+			}
+		}
+		rest := next.Writes
 		err = r.each(2, func(c call, i int) (err error) {
 			if i == 0 {
-				row, err = c.writePage(r.shard, page, stillSettled, row)
-			} else if len(page.Next) > 0 {
+				row, err = c.writePage(r.shard, page, rest, stillSettled, row)
+			} else if fetch && !needsNext {
 				next, fetchErr = r.salvage(c.Driver, uint64(settled), page.Next)
 			}
 			return err
 		})
-		if err != nil || len(page.Next) == 0 {
+		if err != nil || !fetch {
 			break
 		}
 		page, err = next, fetchErr
@@ -101,10 +116,22 @@ func (r reopening) replay(settled int64, stillSettled kv.Op, row kv.Item) (kv.It
 	return row, err
 }
 
+// mayLackKeys reports whether the page may end between an order and its customer's last key.
+func (p DroppedPage) mayLackKeys() bool {
+	if !p.Torn || len(p.Writes) == 0 {
+		return false
+	}
+	last := p.Writes[len(p.Writes)-1].Key
+	return DescribesCart(last) || followsItsCart(last)
+}
+
 // writePage writes what is left of the page that a mark is in. Each write moves the mark on, and fails if another caller has.
-func (c call) writePage(shard Shard, page DroppedPage, stillSettled kv.Op, row kv.Item) (kv.Item, error) {
+func (c call) writePage(shard Shard, page DroppedPage, rest []DroppedWrite, stillSettled kv.Op, row kv.Item) (kv.Item, error) {
 	mark, err := replayMarkIn(row)
-	all := batches(shard.replayOps(page.Writes), func(op kv.Op) int { return len(op.Value) / 2 }) // It carries each value only once.
+	if mark.batches == 0 {
+		mark.whole = c.layout.WholeReplays
+	}
+	all := shard.replayBatches(page, rest, mark.whole)
 	isLast := len(page.Next) == 0
 	if len(all) == 0 && !isLast {
 		all = append(all, nil)
@@ -140,9 +167,46 @@ func (c call) writeTogether(commands []kv.Command) (done int, _ error) {
 	return done, mustHold(results[0], err)
 }
 
+// followsItsCart reports whether a key may be written after a cart, by the same transaction, and before its customer's last key.
+func followsItsCart(key []byte) bool {
+	_, row := rowOf(key)
+	return isOwnKey(key) || bytes.HasPrefix(row, []byte(rowDue))
+}
+
+func isOwnKey(key []byte) bool {
+	_, row := rowOf(key)
+	return bytes.HasPrefix(row, []byte(rowOwn))
+}
+
+// replayBatches divides a page into commands. If they are whole, the last also has the keys with which the rest of the
+// writes begin. Their own page writes them again.
+func (s Shard) replayBatches(page DroppedPage, rest []DroppedWrite, whole bool) [][]kv.Op {
+	size := func(op kv.Op) int { return len(op.Value) / 2 } // A command carries each value only once.
+	if !whole {
+		return batches(s.replayOps(page.Writes, false), size)
+	}
+	writes := slices.Clip(page.Writes)
+	for i := 0; i < min(len(rest), maxFollowers) && followsItsCart(rest[i].Key); i++ {
+		writes = append(writes, rest[i])
+	}
+	var all [][]kv.Op
+	for ops := s.replayOps(writes, true); len(ops) > 0; {
+		end := len(batches(ops[:min(len(ops), maxBatchRows)], size)[0])
+		for last := min(len(ops), end+maxFollowers); end < last && followsItsCart(ops[end].Key); {
+			end++
+		}
+		all, ops = append(all, ops[:end]), ops[end:]
+	}
+	return all
+}
+
+// maxFollowers is the most that one cart has: the row of its hold, its customer's keys, and their stamp.
+const maxFollowers = MaxKeyOps + 2
+
 // replayOps returns the writes that take a shard through a page. It leaves out each that a later one replaces, unless the
 // feed shows it: a version of an order, or any other cart's last change. The feed shows no seal and no delete.
-func (s Shard) replayOps(dropped []DroppedWrite) (ops []kv.Op) {
+// With withAllKeys it leaves out no write of a customer's key.
+func (s Shard) replayOps(dropped []DroppedWrite, withAllKeys bool) (ops []kv.Op) {
 	prefix := s.key("")
 	replaced := map[string]bool{} // False if the key has later writes, none of which the feed shows.
 	for _, w := range slices.Backward(dropped) {
@@ -160,7 +224,7 @@ func (s Shard) replayOps(dropped []DroppedWrite) (ops []kv.Op) {
 			_, record, changed, _ := CartOfChange(w.Key, w.Value)
 			hidden, isOrder = w.Deleted || !changed, record.PlacedAt != 0
 		}
-		if isReplaced && (hidden || !isOrder) {
+		if isReplaced && (hidden || !isOrder) && !(withAllKeys && isOwnKey(w.Key)) {
 			continue
 		}
 		if hasLater {

@@ -79,6 +79,11 @@ func (c call) update(id CartID, ch change) (Cart, error) {
 // guessCart saves the first attempt a read, where the cart's row is probably known.
 func (u *update) guessCart() {
 	switch row, unused := u.inventory.holds.take(u.id), u.inventory.unused.take(u.id); {
+	case u.overwrites:
+		// If a write on a wrong guess got no answer, the cart would seem to have changed since. So only a safe one will do.
+		if u.likelyNew && row == nil && !u.inventory.Forwards && u.Wall().Sub(u.id.Born) < newIDAge && !u.isPostdated() {
+			u.old = new(storedCart)
+		}
 	case row != nil:
 		guess, _ := decodeCart(kv.Item{Found: true, Value: row})
 		u.old, u.guessed = &guess, true

@@ -89,7 +89,7 @@ const (
 	IfOnlyCopy    // Its range is copied to no other cell, so every future standby will begin with this write.
 	IfBelow       // It holds a decimal number that is less than Version; a missing key is 0.
 	IfNoFeed      // Its table records no changes.
-	IfConfirmed   // It is missing, or no failover to a standby can drop its value.
+	IfConfirmed   // It is missing, or no failover to a standby can drop its value. With a Version, none can drop any write up to that.
 	IfReached     // Whatever it holds, the cell's time is known to have reached Version. A clock that may be ahead does not count.
 	IfBefore      // Whatever it holds, a key that expires at Version would be live. A failure gives only the time, as its item's Version.
 

@@ -168,7 +168,7 @@ func toStatus(err error) error {
 // metadata too large reports RESOURCE_EXHAUSTED, and drops the outcome.
 func messageOf(failure client.Error) string {
 	failure.Message = shortened(failure.Message)
-	if !isPrintable(failure.RequestID) {
+	if failure.RequestID != "" && !isPrintable(failure.RequestID) {
 		failure.RequestID = "as before"
 	}
 	return failure.Error()

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 type forwarders struct {
 	config  client.Config
 	traffic *stats.Meter
+	time    firstTime
 
 	room, taskRoom *fairshare.Budget // Apart, so that tasks cannot keep the others out.
 
@@ -50,7 +52,7 @@ type forwarder struct {
 
 func newForwarders(config client.Config, memory int64, traffic *stats.Meter) *forwarders {
 	// Through one node, remote reads never go backward and writes keep their order, whatever their tokens.
-	config.Watermarks = new(client.Watermarks)
+	config.Watermarks, config.Forwards = new(client.Watermarks), true
 	return &forwarders{
 		config: config, traffic: traffic, room: fairshare.NewBudget(memory), taskRoom: fairshare.NewBudget(memory), byToken: map[string]*forwarder{},
 	}
@@ -58,6 +60,10 @@ func newForwarders(config client.Config, memory int64, traffic *stats.Meter) *fo
 
 // ServeHTTP serves gRPC and JSON.
 func (g *forwarders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if strings.HasPrefix(r.URL.Path, gateway.InventoryPath) && g.time.await(r.Context()) != nil {
+		gateway.Refuse(w, r, connect.CodeAborted, errNoCellTime.Code, errNoCellTime.Message+"; nothing was changed")
+		return
+	}
 	f, err := g.acquire(bearer(r))
 	if err != nil {
 		gateway.Refuse(w, r, connect.CodeAborted, kv.Overloaded.String(), err.Error())

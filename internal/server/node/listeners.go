@@ -66,6 +66,7 @@ func (d *listeners) clientsAreReturning() bool {
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *listeners) error {
 	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.newDetourDialer().dial, Now: d.plane.date}, int64(d.cfg.callMemory()), &d.plane.traffic)
+	d.forwarders.time.known, d.forwarders.time.confirmed = d.plane.cellTime.Known, d.plane.cellTime.MayExpireKeys
 	d.adminMemory = fairshare.NewBudget(int64(d.cfg.callMemory()))
 	d.operatorMemory = fairshare.NewBudget(operatorMemory)
 	defer d.forwarders.close()

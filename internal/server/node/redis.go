@@ -15,8 +15,9 @@ func (d *listeners) openRedis() {
 	d.redis = redis.New(redis.Config{
 		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.MayExpireKeys,
 		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic, Calls: d.plane.poller,
-		CloseClient: func(token string) { d.forwarders.closeClient(token) },
-		ClientFor:   func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
+		AwaitCellTime: func(ctx context.Context) error { return d.forwarders.time.await(ctx) },
+		CloseClient:   func(token string) { d.forwarders.closeClient(token) },
+		ClientFor:     func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
 	})
 }
 

@@ -53,6 +53,9 @@ func (c *conn) runOnInventory(call inventoryCall, args []string) (resp.Reply, er
 	if time.Now().After(due.lastStart) {
 		return resp.Null, errWaitedTooLong
 	}
+	if err := c.listener.cfg.AwaitCellTime(due.ctx); err != nil {
+		return resp.Null, err
+	}
 	reply, err := call(due.ctx, c.login.client.Inventory(c.login.table.Name()), args)
 	if errors.Is(err, client.ErrUnknown) {
 		c.cartInDoubt = &doubt{err, c.arrivals.mark()}

@@ -67,6 +67,9 @@ type Config struct {
 
 	// HasCellTime reports whether Now is the cell time yet, and not the machine's own clock. Nil for always.
 	HasCellTime func() bool
+
+	// AwaitCellTime precedes each call about carts, which it may refuse. Nil for no wait.
+	AwaitCellTime func(context.Context) error
 }
 
 // A Listener serves any number of connections.
@@ -93,6 +96,9 @@ func New(cfg Config) *Listener {
 	cfg.Traffic = cmp.Or(cfg.Traffic, new(stats.Meter))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.AwaitCellTime == nil {
+		cfg.AwaitCellTime = func(context.Context) error { return nil }
 	}
 	if cfg.HasCellTime == nil {
 		cfg.HasCellTime = func() bool { return true }

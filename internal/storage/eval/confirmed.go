@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -42,7 +43,7 @@ func (e *Evaluator) confirmedClock() (kv.Version, error) {
 func (e *Evaluator) holds(c kv.Condition, found kv.Item) (bool, error) {
 	if c.Test == kv.IfConfirmed && found.Found {
 		confirmed, err := e.confirmedClock()
-		return found.Version <= confirmed, err
+		return cmp.Or(c.Version, found.Version) <= confirmed, err
 	}
 	if c.Test == kv.IfReached {
 		return c.Version <= min(e.batch.Meta.Time, e.now.Wall), nil

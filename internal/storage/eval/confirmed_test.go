@@ -33,6 +33,14 @@ func TestAValueIsConfirmedOnceNoStandbyCanLackItsEntry(t *testing.T) {
 	expect("first", true)
 	expect("second", true)
 	expect("later", false)
+
+	rewritten := r.batch(command(put("second", "w")))[0].Items[0].Version
+	for version, want := range map[kv.Version]kv.Code{entry[1].Items[0].Version: kv.OK, rewritten: kv.ConditionFailed} {
+		upTo := kv.Op{Kind: kv.Check, Key: []byte("second"), If: kv.Condition{Test: kv.IfConfirmed, Version: version}}
+		if got := r.batch(command(upTo))[0].Code; got != want {
+			t.Errorf("the test of version %d gave %v", version, got)
+		}
+	}
 }
 
 func TestTheFeedOfADurableShardStopsAtWhatTheStandbyHas(t *testing.T) {

@@ -31,9 +31,7 @@ var scripts = []script{
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 	{command: "store-2-standing-word-waits-for-a-hung-disk.py", realDisk: true, bug: knownbug.Bug{ID: "store-2", Symptom: verdict, Soak: true}},
 	{command: "store-3-standing-word-fails-with-a-rack-dark.py", realDisk: true, bug: knownbug.Bug{ID: "store-3", Symptom: verdict, Soak: true}},
-	{command: "shown-14-busy-customers-key-cannot-be-read.py", bug: knownbug.Bug{ID: "shown-14", Symptom: verdict, Soak: true}},
 	{command: "api-10-live-cells-orders-wait-for-a-dead-cell.py", bug: knownbug.Bug{ID: "api-10", Symptom: verdict, Soak: true}},
-	{command: "shown-15-cell-that-starts-ahead-spoils-ids-and-holds.py", bug: knownbug.Bug{ID: "shown-15", Symptom: verdict, Soak: true}},
 
 	// Feeds and listings.
 	{command: "api-6-grpc-consumer-never-gets-past-a-neighbor.py", bug: knownbug.Bug{ID: "api-6", Symptom: verdict, Soak: true}},
