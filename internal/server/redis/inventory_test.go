@@ -13,8 +13,10 @@ import (
 func TestWhatWaitedBehindAnUnknownCartCommandIsRefused(t *testing.T) {
 	var attempts atomic.Int32
 	r := new(rig)
-	r.listen(t, patience, scriptedCell(func(*kv.Command) kv.Result {
-		if attempts.Add(1) == 1 {
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) kv.Result {
+		if attempts.Load() == 0 && !cmd.Writes() { // The client reads before its first hold.
+			return kv.Result{Items: make([]kv.Item, len(cmd.Ops))}
+		} else if attempts.Add(1) == 1 {
 			return kv.Result{Code: kv.Interrupted}
 		}
 		return kv.Result{Code: kv.BadRequest} // The client gives up at once, with the first attempt in doubt.
