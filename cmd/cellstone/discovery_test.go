@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -141,4 +142,15 @@ func TestATeamCannotTakeAServicesCallersByAnotherCase(t *testing.T) {
 	sh.ok(service("pay", team, "--wait")...)
 	other := "--token=" + sh.ok("token", "create", "billing", "--role=jobs:billing").object()["token"].(string)
 	sh.run(service("Pay", other, "--port=http")...).fails(3, "forbidden")
+
+	// Nor by submitting at the same moment as the other.
+	for i := range 8 {
+		var both sync.WaitGroup
+		var lower, upper reply
+		both.Go(func() { lower = sh.run(service(fmt.Sprint("stock-", i), team, "--port=http", "--count=0")...) })
+		both.Go(func() { upper = sh.run(service(fmt.Sprint("Stock-", i), other, "--port=http", "--count=0")...) })
+		if both.Wait(); lower.exit == 0 && upper.exit == 0 {
+			t.Errorf("two teams have got one name:\n%v%v", lower, upper)
+		}
+	}
 }

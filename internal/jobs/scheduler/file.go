@@ -26,6 +26,7 @@ type file struct {
 
 	reopenings uint32 // Of the range, as of the claim. If it reopens again, it may have gone back, and the file is lost.
 
+	opened  time.Duration
 	nonce   uint64
 	writes  uint64
 	version kv.Version // Of the owner's row, which every write renews.

@@ -62,7 +62,7 @@ func (s *Scheduler) strike(t *actor.Task, node string) error {
 
 // save is for whoever is in the turnstile.
 func (s *Scheduler) save(t *actor.Task, loans map[string]engine.Loan) error {
-	s.storing = state{Silent: s.board(t).Silences(), Loans: loans, Abandoned: s.core.Abandoned()}
+	s.storing = state{Silent: s.board(t).Silences(), Loans: loans, Abandoned: s.core.Abandoned(), Claims: s.claimsToStore()}
 	return s.record.Save(t, s.storing)
 }
 

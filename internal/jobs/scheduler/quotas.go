@@ -22,8 +22,11 @@ const (
 	// bidBackoff is the longest pause after a bid that has met another.
 	bidBackoff = 400 * time.Millisecond
 
-	// Claims are not stored, so they are repeated for the other cells' new schedulers.
+	// Claims are repeated for the cells that have missed them, or could not store them.
 	repeatClaimsEvery = 5 * time.Second
+
+	// maxStoredClaims keeps the scheduler's record within about 300 KB.
+	maxStoredClaims = 5000
 
 	// The claims of a cell that has been failed over count until its standbys have had the time to make them their own.
 	failedClaimsLast = 5 * time.Second
@@ -181,7 +184,11 @@ func (b *bidder) sum(replies map[string]bidReply, silent []string) map[string]en
 }
 
 func (s *Scheduler) answerBid(t *actor.Task, req bidRequest) (reply bidReply, err error) {
+	repeated := maps.Equal(s.claims[req.Cell], req.Claims)
 	s.claims[req.Cell] = req.Claims
+	if err := s.storeClaims(t, req.Cell, repeated); err != nil {
+		return reply, s.unavailable()
+	}
 	if reply.Holdings, err = s.holdings(t, struct{}{}); err != nil {
 		return reply, err
 	}
@@ -190,6 +197,36 @@ func (s *Scheduler) answerBid(t *actor.Task, req bidRequest) (reply bidReply, er
 		reply.Noted[name] = s.claims[name]
 	}
 	return reply, nil
+}
+
+// storeClaims lets this scheduler's successor speak for a cell that has been told that its claims are noted. Those that have
+// shrunk are stored only once they are repeated, which saves a busy cell most of the writes.
+func (s *Scheduler) storeClaims(t *actor.Task, of string, repeated bool) error {
+	isStored := func() bool {
+		stored, claims := s.record.Value.Claims[of], s.claimsToStore()[of]
+		return maps.Equal(stored, claims) || !repeated && stored.Cover(claims)
+	}
+	if isStored() {
+		return nil
+	}
+	defer s.saving.Enter(t)()
+	if isStored() {
+		return nil
+	}
+	return s.save(t, s.record.Value.Loans)
+}
+
+func (s *Scheduler) claimsToStore() map[string]engine.Claims {
+	all, count := map[string]engine.Claims{}, 0
+	for name, claims := range s.claims {
+		if count += len(claims); len(claims) > 0 {
+			all[name] = claims
+		}
+	}
+	if count > maxStoredClaims || !release.IsActive(release.Protocol15) {
+		return nil
+	}
+	return all
 }
 
 func (s *Scheduler) holdings(t *actor.Task, _ struct{}) (map[string]engine.Holding, error) {

@@ -157,3 +157,12 @@ func TestAServiceThatOutgrewItsQuotaShrinksEachTime(t *testing.T) {
 	s.expect(t, "3 of 4 healthy", "load 4", "pass 30s", "count web")
 	s.expect(t, "1 of 1 healthy", "load 0.1", "pass 5m", "count web")
 }
+
+func TestAQuotaHoldsThoughTheOnlyCellThatHearsBothBiddersGetsANewScheduler(t *testing.T) {
+	for delay := range 5 {
+		s := withQuota(t, 5, "east west north")
+		s.sever("east", "west")
+		s.expectStarts(t, 4, "pass 5s", s.search("east", "a", 4), fmt.Sprint("pass ", 5+delay, "s"))
+		s.expectStarts(t, 1, "kill-leader north", s.search("west", "b", 4), "pass 20s")
+	}
+}

@@ -79,7 +79,7 @@ func (r *openRetries) await(t *actor.Task, pause time.Duration) {
 // open confirms the record after the claim. A deposed scheduler can then still
 // take a shard from its successor, but can write nothing that the successor lacks.
 func (c *shardWriter) open(t *actor.Task) (*file, error) {
-	f := &file{home: c.home, epoch: c.epoch, nonce: c.config.Rand.Uint64()}
+	f := &file{home: c.home, epoch: c.epoch, opened: t.Now(), nonce: c.config.Rand.Uint64()}
 	askedAt := t.Now()
 	rows, err := f.claim(t, c.id)
 	if err == nil {

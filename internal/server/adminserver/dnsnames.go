@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -45,31 +46,50 @@ func mergeKin(answers []engine.Kin) (all engine.Kin) {
 }
 
 // authorizeSpelling refuses a job that would take the DNS callers of another, whose name differs only in case, unless its submitter
-// may change that other too. It goes by the cells that answer, since a job must be accepted while some cell is down.
+// may change that other too.
 func (d *Server) authorizeSpelling(ctx context.Context, spec job.Spec, submitter access.Grant) error {
-	if len(spec.Ports) == 0 || submitter.May(adminapi.NeedAdmin) {
+	if len(spec.Ports) == 0 {
 		return nil
 	}
-	answers, _, err := askSchedulers[engine.Kin](ctx, d, scheduler.MethodKin, strings.ToLower(spec.Name))
-	spellings := mergeKin(answers).Spellings
-	others := slices.DeleteFunc(slices.Clone(spellings), func(name string) bool { return name == spec.Name })
-	if err != nil || len(others) == 0 {
-		return err
+	namesakes := d.claimSpelling(ctx, spec)
+	if submitter.May(adminapi.NeedAdmin) {
+		return nil
 	}
-	if len(others) < len(spellings) {
-		if own, err := d.jobStatus(ctx, adminapi.JobRequest{Name: spec.Name}); err == nil && !own.State.Ended() {
-			return nil // An update takes no caller that the job does not have already.
+	if !namesakes.Complete { // It goes by the cells that answer, since a job must be accepted while some cell is down.
+		answers, _, err := askSchedulers[engine.Kin](ctx, d, scheduler.MethodKin, strings.ToLower(spec.Name))
+		if err != nil {
+			return err
 		}
+		namesakes.Known = append(namesakes.Known, mergeKin(answers).Spellings...)
+	}
+	others := slices.Compact(slices.Sorted(slices.Values(slices.Concat(namesakes.Known, namesakes.Intended))))
+	if others = slices.DeleteFunc(others, func(name string) bool { return name == spec.Name }); len(others) == 0 {
+		return nil
+	}
+	own, err := d.jobStatus(ctx, adminapi.JobRequest{Name: spec.Name})
+	if err == nil && !own.State.Ended() && len(own.Spec.Ports) > 0 {
+		return nil // An update takes no caller that the job does not have already.
 	}
 	for _, name := range others {
 		other, err := d.jobStatus(ctx, adminapi.JobRequest{Name: name})
-		if hasCode(err, wire.RejectForbidden) || err == nil && (other.Restricted || submitter.Scope().Check(&other.Spec) != nil) {
+		switch {
+		case hasCode(err, wire.RejectForbidden) || err == nil && (other.Restricted || submitter.Scope().Check(&other.Spec) != nil):
 			return adminapi.Errorf(adminapi.Refused, wire.RejectForbidden, "DNS ignores case, so %s would take the callers of %s, which this token may not change", spec.Name, name).
 				Advise("Choose another name.")
-		}
-		if err != nil && !hasCode(err, adminapi.CodeUnknownJob) {
+		case hasCode(err, adminapi.CodeUnknownJob) && slices.Contains(namesakes.Intended, name):
+			return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "DNS ignores case, and another team has just been submitting %s", name).
+				Advise("Try again in a minute, or choose another name.")
+		case err != nil && !hasCode(err, adminapi.CodeUnknownJob):
 			return err
 		}
 	}
 	return nil
+}
+
+// claimSpelling knows of no namesake if the home of the name in lower case does not answer.
+func (d *Server) claimSpelling(ctx context.Context, spec job.Spec) (namesakes scheduler.Namesakes) {
+	if release.IsActive(release.Protocol15) {
+		namesakes, _ = askHome[scheduler.Namesakes](ctx, d, cellPatience, strings.ToLower(spec.Name), scheduler.MethodSpelling, scheduler.Spelling{Name: spec.Name, Team: spec.Team})
+	}
+	return namesakes
 }

@@ -92,11 +92,11 @@ func (d *Server) submitJob(ctx context.Context, s submission) (_ adminapi.Accept
 	if err == nil {
 		err = confine(&req.Spec, submitter)
 	}
-	if err == nil {
-		err = d.authorizeSpelling(ctx, req.Spec, submitter)
-	}
 	if err == nil && req.Spec.Image != "" {
 		req.Spec.Image, err = d.cfg.PinImage(ctx, req.Spec)
+	}
+	if err == nil { // This comes last, since its claim lasts only so long.
+		err = d.authorizeSpelling(ctx, req.Spec, submitter)
 	}
 	if err != nil {
 		return adminapi.Acceptance{}, err

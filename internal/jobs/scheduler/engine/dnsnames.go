@@ -31,3 +31,19 @@ func (p *part) hasPorts() bool {
 	return p.Fallback != nil && len(p.Fallback.Template.Ports) > 0 ||
 		slices.ContainsFunc(p.versions, func(v version) bool { return len(v.Ports) > 0 })
 }
+
+// HasPorts reports whether a job's name is one that DNS answers for.
+func (d *Shard) HasPorts(name string) bool {
+	p := d.parts[name]
+	return p != nil && p.isHead() && p.hasPorts()
+}
+
+// Capitalized returns those of such names that are not in lower case, in no order.
+func (d *Shard) Capitalized() (names []string) {
+	for name := range d.parts {
+		if name != strings.ToLower(name) && d.HasPorts(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

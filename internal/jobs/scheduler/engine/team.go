@@ -51,6 +51,16 @@ type Holding struct {
 // Claims are the most that one cell may have of each team's quota.
 type Claims map[string]job.Resources
 
+// Cover reports whether no team has more in some other claims.
+func (c Claims) Cover(other Claims) bool {
+	for name, claim := range other {
+		if !covers(c[name], claim) {
+			return false
+		}
+	}
+	return true
+}
+
 // HoldingsBehind returns the most that a cell can hold, of which others have noted some claims.
 func HoldingsBehind(noted []Claims) map[string]Holding {
 	holdings := map[string]Holding{}
