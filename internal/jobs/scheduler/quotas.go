@@ -120,7 +120,7 @@ func (b *bidder) otherCells(now time.Duration) (others, failed []string) {
 	for _, c := range b.shardRoutes.fleet.Cells {
 		switch {
 		case c.Name == b.config.Name:
-		case c.Duty != fleet.Failed:
+		case c.Duty != fleet.Failed, len(b.shardRoutes.homed[c.Name]) > 0: // One that has returned can be a home before its failback.
 			others, b.activeAt[c.Name] = append(others, c.Name), now
 		case now-b.activeAt[c.Name] < failedClaimsLast:
 			failed = append(failed, c.Name)

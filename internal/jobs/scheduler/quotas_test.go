@@ -166,3 +166,11 @@ func TestAQuotaHoldsThoughTheOnlyCellThatHearsBothBiddersGetsANewScheduler(t *te
 		s.expectStarts(t, 1, "kill-leader north", s.search("west", "b", 4), "pass 20s")
 	}
 }
+
+func TestAFailedCellThatIsAHomeAgainCountsForQuotas(t *testing.T) {
+	s := withQuota(t, 5, "east west north")
+	s.expectStarts(t, 4, s.search("north", "a", 4), "pass 5s")
+	s.siteNamed("west").failed, s.siteNamed("north").failed = true, true // Each has returned, and been promoted before any failback.
+	s.publish()
+	s.expectStarts(t, 1, "pass 10s", s.search("east", "b", 4), "pass 10s")
+}

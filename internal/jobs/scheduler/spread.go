@@ -18,12 +18,13 @@ const (
 
 // keepSpreading evens out the services that are spread over cells. See engine/spread.go.
 func (s *Scheduler) keepSpreading(t *actor.Task) {
-	if s.config.ColdStart {
-		t.Sleep(spreadAfterColdStart)
-	}
 	for {
 		t.Sleep(spreadEvery)
+		recovering := s.config.ColdStart && t.Now()-s.started <= spreadAfterColdStart
 		for _, f := range s.files() {
+			if recovering && !f.Adopted() { // A new cell starts cold too, and has only shards that are new to it.
+				continue
+			}
 			for _, name := range f.Spreading() {
 				s.once(t, chore{"spread", name}, func(t *actor.Task) { s.spread(t, f, name, s.allTasks(t, f, name)) })
 			}

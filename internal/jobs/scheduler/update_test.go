@@ -3,10 +3,12 @@ package scheduler
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 func releaseOf(count, parallel int, command string) string {
@@ -233,5 +235,17 @@ func TestASilentCellSlowsNoOtherServicesUpdate(t *testing.T) {
 	s.play(local+"[serve, v1]", "pass 5s", "cut north", local+"[serve, v2]", "pass 15s")
 	if status, err := s.status(name); err != nil || status.Updating {
 		t.Errorf("the update has not ended: %s, %v", status.Reason, err)
+	}
+}
+
+func TestANewCellEvensOutTheServicesThatComeToItWithoutAWait(t *testing.T) {
+	s := newStory(t, "found 1 east west north")
+	name := s.nameIn("east", "web")
+	s.play("run name: "+name+", kind: service, count: 6, cpu: 0.1, spread: cells, command: [serve]", "pass 5s")
+	s.siteNamed("west").cold = true // As it is when it has just been founded.
+	s.play("kill-leader west", "pass 3s", "move east", "move north", "pass 25s")
+	status, err := s.status(name)
+	if inWest := slices.DeleteFunc(status.Tasks, func(task adminapi.TaskStatus) bool { return task.Cell != "west" }); err != nil || len(inWest) != 3 {
+		t.Errorf("of two cells, west has %d tasks of 6: %v", len(inWest), err)
 	}
 }

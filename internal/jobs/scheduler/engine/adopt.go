@@ -21,8 +21,12 @@ func (d *Shard) adopt(spanEpoch fleet.Epoch) {
 		h.Adopting = job.LeaseWait
 	}
 	h.Last, h.SpanEpoch = (max(reignOf(h.Last), h.Reserved) + moves).first(), spanEpoch
+	d.adopted = true
 	d.touch(headerRow)
 }
+
+// Adopted reports whether this opener has taken the shard into its present epoch.
+func (d *Shard) Adopted() bool { return d.adopted }
 
 func (b *Board) paceAdoptions() {
 	live := 0

@@ -34,6 +34,7 @@ type Shard struct {
 
 	adoptAt    time.Duration  // When Adopting is over.
 	reopenAt   time.Duration  // When Reopening is over.
+	adopted    bool           // See Adopted.
 	asking     bool           // See SetAsking.
 	lastAtOpen job.LeaseEpoch // Jobs with a higher Serial were submitted to this opener.
 	left       bool           // Its span has another home now.
