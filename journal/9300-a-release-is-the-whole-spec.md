@@ -31,3 +31,6 @@ A bad release that also finds no room can therefore still cost the leftover task
 
 Five stored fields, which protocol 15 gates. Before it is active, updates go as they did, but the rollback of an update that kept its template is refused, where it undid the one before.
 An update that lowers the count holds its room and quota for longer.
+
+`TestReleasesScalingsAndRollbacksInAnyOrder` mixes good and bad releases, canaries, scalings, rollbacks and elections, and passed 150 seeds. Its first version failed on two older rules, which stay:
+a move that evens out a spread service has no surge, and a task that has ever failed counts as down until it has settled.

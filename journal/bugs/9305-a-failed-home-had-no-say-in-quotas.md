@@ -9,4 +9,5 @@
 With two such cells, a team with a quota could start nothing, for good. With one, what its tasks held was not counted. A cell is now asked for as long as it is the home of any job. That costs nothing.
 
 **shop-13.** 45 s after a cell was added, six services of twelve had no task in one region. [Entry 6602](../6602-safe-releases.md) took that for the pace of evening out, but no task had moved at all.
-A scheduler waits a minute after a cold start before it moves any, and a new cell's first start is cold. It now waits only for the shards that it had before. A service still leaves a region until the next round, within 10 s of its tasks' return.
+A scheduler waits a minute after a cold start before it moves any, and a new cell's first start is cold. It no longer waits for a shard that has come from elsewhere. A first try went by the shard's epoch alone, and a story showed that `cell adopt` of a restored home raises that too.
+A service still leaves a region until the next round, within 10 s of its tasks' return.

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -152,5 +153,47 @@ func (tr *trial) await(name string, done func(adminapi.JobStatus) bool) {
 		} else if tr.now > giveUp {
 			tr.failf("%s is stuck: %+v, %v", name, status, err)
 		}
+	}
+}
+
+// With a surge, no change leaves fewer tasks healthy than the lowest count since the service was last whole.
+// Its tasks overflow into other cells. It is not spread, since a move has no surge.
+func TestReleasesScalingsAndRollbacksInAnyOrder(t *testing.T) {
+	for seed := range *seeds * 5 {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			dice := rand.New(rand.NewPCG(seed, 0))
+			release := func(command string, canary int) string {
+				return web(fmt.Sprintf("count: %d, cpu: 0.2, update: {surge: %d, canary: %d}, command: [%s, v%d]",
+					1+dice.IntN(6), 1+dice.IntN(3), canary, command, dice.IntN(4)))
+			}
+			steps := []string{"found 1 east west north", release("warm", 0), "pass 10s"}
+			s, floor := newStory(t, steps...), job.MaxCount
+			isUnsettled := func(task adminapi.TaskStatus) bool { return task.HealthyFor.Duration() < 2*time.Second }
+			look := func() {
+				if status, err := s.status("web"); err == nil {
+					if floor = min(floor, status.Spec.Count); !status.Updating && !slices.ContainsFunc(status.Tasks, isUnsettled) {
+						floor = status.Count
+					}
+				}
+			}
+			for range 25 {
+				look()
+				steps = append(steps, []string{
+					release("warm", 0), release("warm", dice.IntN(3)), release("fail", dice.IntN(2)), release("ail", 0),
+					fmt.Sprint("scale web ", 1+dice.IntN(6)), "rollback web", "promote web", "kill-leader " + s.homeOf("web"),
+				}[dice.IntN(8)])
+				s.play(steps[len(steps)-1])
+				look()
+				wait := time.Duration(dice.ExpFloat64() * float64(5*time.Second))
+				before, least := floor, s.leastHealthy(wait)
+				if look(); least < min(before, floor) {
+					t.Fatalf("%d tasks were healthy, and not %d, after\n%s", least, min(before, floor), strings.Join(steps, "\n"))
+				}
+				steps = append(steps, fmt.Sprint("pass ", wait))
+			}
+			s.play("pass 1m", release("serve", 0), "pass 1m")
+			s.expectUpdated(t)
+		})
 	}
 }

@@ -22,7 +22,8 @@ func (s *Scheduler) keepSpreading(t *actor.Task) {
 		t.Sleep(spreadEvery)
 		recovering := s.config.ColdStart && t.Now()-s.started <= spreadAfterColdStart
 		for _, f := range s.files() {
-			if recovering && !f.Adopted() { // A new cell starts cold too, and has only shards that are new to it.
+			// A new cell starts cold too. But its shards have come from elsewhere, to ranges that have opened only once.
+			if isNewHere := f.Adopted() && f.reopenings <= 1; recovering && !isNewHere {
 				continue
 			}
 			for _, name := range f.Spreading() {
