@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -247,5 +248,13 @@ func TestANewCellEvensOutTheServicesThatComeToItWithoutAWait(t *testing.T) {
 	status, err := s.status(name)
 	if inWest := slices.DeleteFunc(status.Tasks, func(task adminapi.TaskStatus) bool { return task.Cell != "west" }); err != nil || len(inWest) != 3 {
 		t.Errorf("of two cells, west has %d tasks of 6: %v", len(inWest), err)
+	}
+}
+
+func TestTheTasksThatARollbackBringsBackAreSpread(t *testing.T) {
+	const spread = "cpu: 0.1, spread: cells, command: [serve], count: "
+	s := newStory(t, "found 1 east west north", web(spread+"9"), "pass 5s", web(spread+"3"), "pass 5s")
+	if got := s.play("rollback web", "pass 3s"); strings.Count(got, "starts on w1") != 2 || strings.Count(got, "starts on n1") != 2 {
+		t.Errorf("each cell should start two:\n%s", got)
 	}
 }

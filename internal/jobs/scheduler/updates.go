@@ -59,7 +59,14 @@ func (s *Scheduler) promote(t *actor.Task, req Steering) (struct{}, error) {
 }
 
 func (s *Scheduler) rollBack(t *actor.Task, req Steering) (struct{}, error) {
-	return s.steer(t, req, MethodRollBack, func(f *file) error { return f.RollBack(req.Name, req.By, req.Caller, s.isValid) })
+	cells := s.cellsToSpreadOver(t, req.Name)
+	return s.steer(t, req, MethodRollBack, func(f *file) error {
+		err := f.RollBack(req.Name, req.By, req.Caller, s.isValid)
+		if err == nil {
+			f.Deal(req.Name, cells, s.shardRoutes) // It may have brought tasks back.
+		}
+		return err
+	})
 }
 
 func (s *Scheduler) steer(t *actor.Task, req Steering, method string, change func(*file) error) (none struct{}, err error) {

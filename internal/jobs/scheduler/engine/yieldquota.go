@@ -51,7 +51,8 @@ type Shortfall struct {
 func (p *pass) freeQuota(l *line) (stuck bool) {
 	b, t := p.board, l.team
 	first := t.waits == l.urgency()+1 && t.shortfall.Team == ""
-	if !t.atQuota || l.resting || !first && !l.ForCheckout() || t.within(l) == t.left() {
+	outranked := l.urgency()+1 < t.elsewhere.Waits // Whatever it freed would go to another cell.
+	if !t.atQuota || l.resting || outranked || !first && !l.ForCheckout() || t.within(l) == t.left() {
 		return false
 	}
 	tasks := min(len(l.tasks), timesIn(minus(t.within(l), t.wanted), l.Needs))
