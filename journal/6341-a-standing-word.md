@@ -1,7 +1,7 @@
 # A standing word that no disk is put back
 
 - Bug: records-6
-- Status: built. **No independent test has attacked it.**
+- Status: built, and extended by [8010](8010-a-standing-word-beside-other-faults.md). **No independent test has attacked it.**
 - Tests: `TestModel` in `internal/replication/rejoin`, `standingword_test.go` in `internal/lab/sim` and `internal/control/controller`, and `TestAStandingWordOpens...` in `cmd/cellstone`
 
 ## The problem

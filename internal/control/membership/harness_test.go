@@ -466,8 +466,8 @@ func (p *process) SaveAndStop(context.Context) (err error) {
 
 func (p *process) VouchForDisk(context.Context) (bool, error) { return true, nil }
 
-func (p *process) WordWitnesses(context.Context) ([]string, bool) { return nil, true }
-func (p *process) HearWordWitnesses([]time.Time)                  {}
+func (p *process) WordWitnesses(context.Context) ([]string, error) { return nil, nil }
+func (p *process) HearWordWitnesses([]time.Time)                   {}
 
 func (p *process) Trust([]cell.RangeID)                     {}
 func (p *process) CellTime() (time.Time, bool)              { return time.Now(), true }

@@ -71,8 +71,8 @@ type Plane interface {
 	// VouchForDisk says that the node has the disk that its last process had. It returns false if the plane knows better.
 	VouchForDisk(ctx context.Context) (bool, error)
 
-	// WordWitnesses returns the addresses to ask for the time now, and whether there will be no more. HearWordWitnesses takes the answers.
-	WordWitnesses(ctx context.Context) (addrs []string, over bool)
+	// WordWitnesses returns the addresses to ask for the time now. HearWordWitnesses takes the answers.
+	WordWitnesses(ctx context.Context) ([]string, error)
 	HearWordWitnesses(times []time.Time)
 
 	// Withdraw is called before Start, if at all. The replicas then take no part in their ranges.

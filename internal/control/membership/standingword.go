@@ -34,7 +34,7 @@ func (m *Member) SavedWord() (*cell.StandingWord, error) {
 	return nil, m.SaveWord(nil)
 }
 
-// askWordWitnesses brings the plane the time of other cells, for as long as it may need that to act on a standing word.
+// askWordWitnesses brings the plane the time of other cells, whenever it needs that to act on a standing word.
 // Any of their nodes answers, because after a power cut of the whole fleet no cell may have a leader.
 func (m *Member) askWordWitnesses(ctx context.Context) error {
 	const timeout = 3 * time.Second // A new connection to another region takes several round trips.
@@ -43,8 +43,8 @@ func (m *Member) askWordWitnesses(ctx context.Context) error {
 		return g, err
 	}
 	for m.cfg.Policy.InFleet && sleep(ctx, time.Second) {
-		addrs, over := m.plane.WordWitnesses(ctx)
-		if over {
+		addrs, err := m.plane.WordWitnesses(ctx)
+		if err != nil {
 			break
 		}
 		var times []time.Time

@@ -13,6 +13,9 @@ func (sc *scenario) learn(s *state, p party, news rank) {
 	me.disk.rank = news
 	me.memory.waited, me.memory.fenceAcked = false, 0
 	becomesHome := p == r.home && r.epoch != old.epoch
+	if r.epoch != old.epoch {
+		me.disk.word = 0
+	}
 	if becomesHome && r.handover != 0 && me.disk.verified != r.handover && sc.off != noHandoverCheck {
 		me.memory.open = false // It has gone back since the old home saw that it had every write.
 	}
@@ -107,9 +110,23 @@ func (sc *scenario) open(s *state, c party) {
 func (sc *scenario) openRanges(s *state, c party) {
 	r := s.known(c)
 	waived := sc.off == noComparison || sc.off == failedStandbyWaived && r.standbyFailed()
-	if r.home != c || r.standby == nobody || waived || sc.inStep(s, c) {
+	if r.home != c || r.standby == nobody || waived || sc.isCoveredByWord(s, c) || sc.inStep(s, c) {
 		s.of[c].memory.open = true
 	}
+}
+
+func (sc *scenario) advanceWord(s *state) { s.word = min(s.word+1, lastWord) }
+
+func (sc *scenario) noteWord(s *state, c party) {
+	if s.word.stands() && s.of[c].memory.open && s.known(c).home == c {
+		s.of[c].disk.word = s.word
+	}
+}
+
+// isCoveredByWord reports whether a home may open without its standby.
+func (sc *scenario) isCoveredByWord(s *state, c party) bool {
+	noted := s.of[c].disk.word
+	return s.word.stands() && (noted == s.word || sc.off == wordOpensAnyHome || sc.off == endedWordCounts && noted != 0)
 }
 
 // pauseWhileAssigning is open's first half. The span manager learns who leads its ranges, finds that it is warm, and pauses.

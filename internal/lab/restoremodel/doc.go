@@ -10,7 +10,7 @@
 //
 //  1. A cold party, which is one that has restarted, does nothing until others have confirmed it.
 //  2. Two cells store a decision before it takes effect.
-//  3. A home that may be behind its standby never goes on in its epoch.
+//  3. A home that may be behind its standby never goes on in its epoch. One that has been open under a standing word is not behind while that stands.
 //
 // The invariants are:
 //

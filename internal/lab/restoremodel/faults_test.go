@@ -35,7 +35,7 @@ func (sc *scenario) backUp(s *state, p party) {
 }
 
 func (sc *scenario) restore(s *state, p party) {
-	if s.of[p].backedUp {
+	if s.of[p].backedUp && !s.word.stands() {
 		sc.replaceDisk(s, p, s.of[p].backup)
 	}
 }

@@ -41,7 +41,7 @@ func (sc scenario) String() string {
 		on   bool
 	}{
 		{"power cuts", sc.powerCuts > 0}, {"pauses", sc.pauses}, {"failed standbys", sc.failsStandbys},
-		{"forgetting", sc.forgets}, {"excuses", sc.excuses}, {"vouches", sc.vouches},
+		{"forgetting", sc.forgets}, {"excuses", sc.excuses}, {"vouches", sc.vouches}, {"standing words", sc.givesWords},
 	} {
 		if option.on {
 			parts = append(parts, option.name)
@@ -98,6 +98,8 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 
 		{noComparison, lostWrite, scenario{start: withStandby, restored: a}},
 		{failedStandbyWaived, lostWrite, scenario{start: withStandby, restored: a, decisions: 2, failsStandbys: true}},
+		{wordOpensAnyHome, lostWrite, scenario{start: withStandby, restored: a, decisions: 1, powerCuts: 1, givesWords: true}},
+		{endedWordCounts, lostWrite, scenario{start: withStandby, restored: a, givesWords: true}},
 		{noAdoption, outage, scenario{start: withStandby, destroyed: b, decisions: 2, powerCuts: 1, failsStandbys: true}},
 		{adoptionAtFailover, outage, scenario{start: withStandby, destroyed: b, decisions: 2, powerCuts: 1, failsStandbys: true}},
 	} {
@@ -164,6 +166,7 @@ func TestTheRulesSurviveAnyTwoFaultsInLargerSearches(t *testing.T) {
 		scenario{start: withStandby, decisions: 2, powerCuts: 1, failsStandbys: true},
 		scenario{start: thirdFailed, decisions: 2, powerCuts: 1, vouches: true},
 		scenario{start: alone, decisions: 3, pauses: true},
+		scenario{start: withStandby, decisions: 1, powerCuts: 1, givesWords: true},
 		scenario{start: thirdFailed, decisions: 4, forgets: true},
 		scenario{start: thirdRetired, decisions: 4},
 		scenario{start: fourthJoins, decisions: 2},

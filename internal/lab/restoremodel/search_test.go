@@ -24,6 +24,7 @@ func (sc *scenario) steps() (steps []statesearch.Step[state]) {
 		addFor(c, true, sc.replaceStandby, "%v becomes the standby")
 		addFor(c, sc.pauses && c == cellA, sc.pauseWhileAssigning, "%v's span manager pauses")
 		addFor(c, sc.pauses && c == cellA, sc.finishAssigning, "%v's span manager wakes")
+		addFor(c, sc.givesWords, sc.noteWord, "%v notes the word")
 		addFor(c, sc.excuses, sc.excuse, "%v is failed over unheard")
 		addFor(c, sc.vouches || sc.destroyed.has(c), sc.vouch, "%v is vouched for")
 		addFor(c, sc.forgets, sc.forget, "%v is forgotten")
@@ -42,6 +43,7 @@ func (sc *scenario) steps() (steps []statesearch.Step[state]) {
 		add(sc.powerCuts > 0 && (p == directory || allCells.has(p)), func(s *state) { sc.cutPower(s, setOf(p)) }, "%v loses power", p)
 	}
 	add(sc.powerCuts > 0, func(s *state) { sc.cutPower(s, allCells|setOf(directory)) }, "all lose power")
+	add(sc.givesWords, sc.advanceWord, "a standing word begins or ends")
 	add(true, sc.freeze, "the span is frozen")
 	add(true, sc.finishMove, "the span moves")
 	add(true, sc.fence, "the span is fenced")

@@ -65,6 +65,14 @@ type record struct {
 
 func (r record) standbyFailed() bool { return r.standby != nobody && r.failed.has(r.standby) }
 
+// A word counts the starts and ends of an operator's standing words. No disk is put back while one stands.
+type word uint8
+
+// lastWord allows for two of them.
+const lastWord word = 3
+
+func (w word) stands() bool { return w%2 == 1 }
+
 // A disk is what a restore puts back.
 type disk struct {
 	rank rank // Of the latest record that the party has stored.
@@ -74,6 +82,7 @@ type disk struct {
 	copy     copyID
 	writes   set
 	verified rank // The freeze in which this copy had every write.
+	word     word // The last under which its ranges were open.
 
 	// For the directory, and for its present era. Confirmed cells have reported, or were vouched for. Excused ones were
 	// failed over.
@@ -125,6 +134,7 @@ type state struct {
 	written   uint8
 	powerCuts uint8
 	eras      uint8
+	word      word
 
 	// What clients have seen. Only the invariants read these.
 	owed     set  // The acknowledged writes that the home or its standby still holds.
@@ -167,6 +177,7 @@ type scenario struct {
 	excuses       bool // A cold directory may fail over a live cell, if that is the only one that it has not heard.
 	vouches       bool // An operator may vouch for a live cell, as long as the directory has only lost power.
 	vouchesAnyway bool // And even after it has been restored.
+	givesWords    bool // An operator may give a standing word.
 
 	off variant
 }
@@ -208,6 +219,8 @@ const (
 	// Rule 3.
 	noComparison        variant = "a cold home opens without asking its standby"
 	failedStandbyWaived variant = "a cold home whose standby is failed opens in its epoch"
+	wordOpensAnyHome    variant = "a standing word opens a home that has not been open under it"
+	endedWordCounts     variant = "a standing word opens a home that was open under an earlier one"
 	noAdoption          variant = "a cold home goes on waiting for a failed standby"
 	adoptionAtFailover  variant = "a home is adopted only if it is cold when its standby is failed over"
 )

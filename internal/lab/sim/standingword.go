@@ -10,7 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
-// keepWord completes the configuration of a host. If that has found a standing word, the process asks other cells for
+// keepWord completes the configuration of a host. In a fleet, the process asks other cells for
 // the time as package membership does, though the answers take no time.
 func (p *process) keepWord(config *multiraft.Config) {
 	m, s := p.machine, p.site
@@ -20,16 +20,24 @@ func (p *process) keepWord(config *multiraft.Config) {
 		return nil
 	}
 	config.VouchedOnWord = func(*cell.StandingWord) { s.tracef(m, "vouches on the standing word") }
-	if config.Word != nil && s.globe != nil {
-		p.later(time.Second, p.askWordWitnesses)
+	if s.globe != nil {
+		p.keepAskingWordWitnesses()
 	}
 }
 
+func (p *process) keepAskingWordWitnesses() {
+	p.site.after(time.Second, func() {
+		if p.machine.process != p {
+			return
+		}
+		if p.keepAskingWordWitnesses(); p.host != nil && p.host.WordWitnesses() != nil {
+			p.post(p.askWordWitnesses)
+		}
+	})
+}
+
 func (p *process) askWordWitnesses() {
-	addrs, over := p.host.WordWitnesses()
-	if over {
-		return
-	}
+	addrs := p.host.WordWitnesses()
 	var times []time.Time
 	for _, s := range p.site.globe.sites() {
 		for _, m := range s.those((*machine).up) {
@@ -39,7 +47,6 @@ func (p *process) askWordWitnesses() {
 		}
 	}
 	p.host.HearWordWitnesses(times)
-	p.later(time.Second, p.askWordWitnesses)
 }
 
 // giveWord gives a cell a standing word from now on, by the true time, and returns it once the cell's map has it.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,12 +9,12 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/replication/multiraft"
+	"github.com/cellstone/cellstone/internal/replication/rejoin"
 )
 
 const (
 	// vouchTime is long enough for any node that would vouch on a standing word to do so.
-	vouchTime = multiraft.WordPatience + 5*time.Second
+	vouchTime = rejoin.WordPatience + 5*time.Second
 
 	shortWord = 20 * time.Second
 )
@@ -83,6 +84,43 @@ func TestStoryAStandingWordCoversCrashesBesideADeadNodeUntilItIsWithdrawn(t *tes
 		st.cutPowerForGoodOf(dead)
 		st.wait(vouchTime)
 		st.mustNotServe(st.besides(dead)...)
+	})
+}
+
+func TestStoryAStandingWordCoversACrashBesideAHungDisk(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		st.giveWordToAll(time.Hour)
+		hung, crashed := st.machines[st.telling%3], st.machines[(st.telling+1)%3]
+		hung.sickness = sickness{share: 1}
+		st.write()
+		crashed.kill()
+		crashed.start()
+		began := st.now
+		st.write()
+		st.must(st.now-began < 30*time.Second, "the cell took %v to serve", st.now-began)
+	})
+}
+
+// The survivor shares each of its ranges with one other live node, and with a dark node of its own.
+func TestStoryAStandingWordOpensACellWhoseDarkNodesOutnumberASurvivorsOtherPeers(t *testing.T) {
+	tell(t, plainSettings(7, 7), func(st *stage) {
+		dark, live := st.machines[:3], st.machines[3:]
+		for len(st.ranges.byID) < 4 {
+			st.splitAt(st.watched(), st.watched().Bounds.Middle())
+		}
+		for i, id := range slices.Sorted(maps.Keys(st.ranges.byID)) {
+			st.move(st.ranges.byID[id], live[0], live[1], dark[i%3])
+		}
+		st.giveWordToAll(time.Hour)
+		st.write()
+		st.each((*machine).cutPower)
+		for _, m := range live {
+			m.start()
+		}
+		began := st.now
+		st.read()
+		st.serveEverywhere()
+		st.must(st.now-began < 30*time.Second, "the cell took %v to serve", st.now-began)
 	})
 }
 
@@ -235,6 +273,88 @@ func TestStoryACellWhoseClocksGoBackIntoAStandingWordDoesNotActOnIt(t *testing.T
 	})
 }
 
+// giveWordToHome returns once the home's ranges have had time to note the word.
+func (l *orderLog) giveWordToHome(home *site, term time.Duration) *cell.StandingWord {
+	word := home.giveWordToAll(term)
+	l.wait(5 * time.Second)
+	return word
+}
+
+func (l *orderLog) mustReadWithin(limit time.Duration, name string) {
+	l.must(l.answersWithin(limit, l.watched().Home, kv.Op{Kind: kv.Get, Key: []byte(watchedOrder + name)}), "the home stayed closed")
+}
+
+func TestStoryAStandingWordOpensAHomeThatRestartedWhileItsStandbyIsDown(t *testing.T) {
+	for name, restart := range map[string]func(l *orderLog, home *site){
+		"every node returns": func(_ *orderLog, home *site) { powerCycle(home) },
+		"one node does not":  func(_ *orderLog, home *site) { home.cutPowerForGoodOf(home.anyMachine()) },
+		"the word is given again meanwhile": func(l *orderLog, home *site) {
+			powerCycle(home)
+			home.giveWord(2 * time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = l.directory // So no order is excused.
+				l.giveWordToHome(home, time.Hour)
+				l.placeAndWait("early")
+				before := l.watched()
+				standby.each((*machine).cutPower)
+				restart(l, home)
+				l.mustReadWithin(30*time.Second, "early")
+				l.mustRun(l.watched().Home, "during", kv.Op{Kind: kv.Put})
+				home.calm()
+				standby.calm()
+				l.placeAndWait("late")
+				after := l.watched()
+				l.must(after.Epoch == before.Epoch && *after.Standby == *before.Standby, "the span has not kept its standby: %+v", after)
+			})
+		})
+	}
+}
+
+// In each the word is true, and only the standby, which is down, could show that the home lacks an order.
+func TestStoryAStandingWordDoesNotOpenAHomeThatWentBackOutsideIt(t *testing.T) {
+	for name, each := range map[string]struct{ wordBefore, wordAfter, clocksGoBack bool }{
+		"the word comes after the restore":        {wordAfter: true},
+		"the word has ended":                      {wordBefore: true},
+		"the word has ended, and another follows": {wordBefore: true, wordAfter: true},
+		"the clocks go back into the word":        {wordBefore: true, clocksGoBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				l.holdMarksBack()
+				word := &cell.StandingWord{Until: epoch}
+				if each.wordBefore {
+					word = l.giveWordToHome(home, 3*shortWord)
+				}
+				l.placeAndWait("early")
+				disks, known := home.backUp(), home.latest
+				l.placeAndWait("late")
+				home.outlast(word)
+				standby.each((*machine).cutPower)
+				if each.clocksGoBack {
+					home.each(func(m *machine) { m.goBackInto(word) })
+				}
+				home.restore(disks)
+				home.latest = known
+				home.each((*machine).start)
+				if each.wordAfter {
+					l.giveWordToHome(home, time.Hour)
+					powerCycle(home)
+				}
+				l.wait(vouchTime + 5*time.Second)
+				l.mustStayClosed(l.watched().Home)
+				home.calm()
+				standby.calm()
+				l.failOverAtAnyLoss(home)
+				l.mustBeAtHome(lateOrder)
+			})
+		})
+	}
+}
+
 func TestStoryAFalseStandingWordDoesNotOverruleAStandby(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
 		l.victim = home
@@ -249,6 +369,27 @@ func TestStoryAFalseStandingWordDoesNotOverruleAStandby(t *testing.T) {
 		l.mustWaitFor(l.watched().Home, fleet.CodeWentBack, "`cellstone cell failover "+home.name+"`")
 		l.mustStayClosed(l.watched().Home)
 		home.calm()
+		l.failOverAtAnyLoss(home)
+		l.mustBeAtHome(lateOrder)
+	})
+}
+
+// The home opens on old disks, as the word allows. It must not go on once the standby can show that.
+func TestStoryAFalseStandingWordIsFoundOutWhenTheStandbyReturns(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.holdMarksBack()
+		l.giveWordToHome(home, time.Hour)
+		l.placeAndWait("early")
+		disks := home.backUp()
+		l.placeAndWait("late")
+		standby.each((*machine).cutPower)
+		home.restore(disks)
+		home.calm()
+		l.mustReadWithin(30*time.Second, "early")
+		standby.calm()
+		l.wait(5 * time.Second)
+		l.mustWaitFor(l.watched().Home, fleet.CodeWentBack, "`cellstone cell failover "+home.name+"`")
 		l.failOverAtAnyLoss(home)
 		l.mustBeAtHome(lateOrder)
 	})

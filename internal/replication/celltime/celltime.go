@@ -137,16 +137,19 @@ func (c *Clock) SetMachines(self cell.NodeID, machines map[cell.NodeID]string) {
 	c.groupVoters()
 }
 
-func (c *Clock) groupVoters() {
-	c.voters = nil
-	for _, node := range c.peers {
+func (c *Clock) groupVoters() { c.voters = c.byMachine(c.peers) }
+
+// byMachine groups some other nodes, and leaves out those on this node's machine.
+func (c *Clock) byMachine(nodes []cell.NodeID) (machines [][]cell.NodeID) {
+	for _, node := range nodes {
 		beside := func(other cell.NodeID) bool { return c.machines[node] != "" && c.machines[node] == c.machines[other] }
-		if i := slices.IndexFunc(c.voters, func(nodes []cell.NodeID) bool { return beside(nodes[0]) }); i >= 0 {
-			c.voters[i] = append(c.voters[i], node)
+		if i := slices.IndexFunc(machines, func(group []cell.NodeID) bool { return beside(group[0]) }); i >= 0 {
+			machines[i] = append(machines[i], node)
 		} else if !beside(c.self) {
-			c.voters = append(c.voters, []cell.NodeID{node})
+			machines = append(machines, []cell.NodeID{node})
 		}
 	}
+	return machines
 }
 
 // Forget drops what is known of a node's clock, when its connection has ended.
@@ -260,9 +263,11 @@ func (c *Clock) correct(now Reading) {
 }
 
 // votes returns the origins of this node's wall clock, and of those of its peers that were measured recently.
-func (c *Clock) votes(now Reading) []interval {
+func (c *Clock) votes(now Reading) []interval { return c.votesOf(c.voters, now) }
+
+func (c *Clock) votesOf(machines [][]cell.NodeID, now Reading) []interval {
 	votes := []interval{{earliest: now.origin(), latest: now.origin()}}
-	for _, machine := range c.voters {
+	for _, machine := range machines {
 		l := c.lastMeasured(machine)
 		if l == nil {
 			continue
@@ -285,16 +290,28 @@ func (c *Clock) lastMeasured(nodes []cell.NodeID) (last *link) {
 	return last
 }
 
-// CountWithin returns how many wall clocks certainly show a time from first to just before end, and how many the node and
-// its peers have in all. Unlike the cell time, that leaves out no clock for being silent.
-func (c *Clock) CountWithin(first, end kv.Timestamp, now Reading) (within, all int) {
-	for _, vote := range c.votes(now) {
+// A Count says what some wall clocks, with this node's own, show of a stretch of time.
+type Count struct {
+	Within int // Those that certainly show a time in it.
+	Heard  int // Those that were measured recently.
+	All    int // Unlike the cell time, this leaves out no clock for being silent.
+}
+
+// CountWithin counts the clocks of some other nodes, for the time from first to just before end.
+func (c *Clock) CountWithin(nodes []cell.NodeID, first, end kv.Timestamp, now Reading) Count {
+	machines := c.byMachine(nodes)
+	votes := c.votesOf(machines, now)
+	count := Count{Heard: len(votes), All: len(machines) + 1}
+	for _, vote := range votes {
 		if first <= vote.earliest.Add(now.Mono) && vote.latest.Add(now.Mono) < end {
-			within++
+			count.Within++
 		}
 	}
-	return within, len(c.voters) + 1
+	return count
 }
+
+// Peers returns those of SetPeers.
+func (c *Clock) Peers() []cell.NodeID { return c.peers }
 
 // support counts the votes that agree with an origin.
 func (c *Clock) support(votes []interval, origin kv.Timestamp) (count int) {

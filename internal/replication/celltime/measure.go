@@ -22,7 +22,7 @@ type Message struct {
 	Standing Standing      // Of that.
 	Doubt    time.Duration // See Testimony.
 
-	// Urgent asks for a Message in return at once, because the sender has no agreed time. A reply never sets it.
+	// Urgent asks for a Message in return at once, as when the sender has no agreed time. A reply never sets it.
 	Urgent bool
 }
 
@@ -43,6 +43,13 @@ type link struct {
 func (c *Clock) Heartbeat(to cell.NodeID, now Reading) Message {
 	m := c.Reply(to, now)
 	m.Urgent = !c.Agreed()
+	return m
+}
+
+// Question returns a Message that any node answers, so that one which is no peer can be measured.
+func (c *Clock) Question(to cell.NodeID, now Reading) Message {
+	m := c.Reply(to, now)
+	m.Urgent = true
 	return m
 }
 

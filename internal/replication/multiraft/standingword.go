@@ -6,14 +6,12 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
+	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
 )
 
 // This file keeps an operator's standing word on the disk, and acts on it. See rejoin.WordHolder.
-
-// WordPatience is how long a node waits for a silent peer before it vouches. The peer's answer is still the safer way back,
-// since it also covers a false word, and damage that looks like a torn write.
-const WordPatience = 10 * time.Second
 
 type standingWord struct {
 	rejoin.WordHolder
@@ -21,9 +19,15 @@ type standingWord struct {
 	saving  bool
 	failing bool
 
-	waiting      bool // Some replica waits for a silent peer.
+	waiting      bool // Some replica waits for a peer.
 	waitingSince time.Duration
 	vouchedAt    time.Time
+
+	// These are for the word in the confirmed map, on which a cold home may open. See replica/warmth.go.
+	inMap       *cell.StandingWord
+	mapped      rejoin.WordHolder
+	wantedUntil time.Duration
+	stands      bool // As of the last chores.
 }
 
 // openWord is called before the host has written anything.
@@ -48,11 +52,33 @@ func (h *Host) reviewWord() {
 			h.saveWord(wanted)
 		}
 	}
-	if w.waiting = w.Found() != nil && !h.diskVouched && slices.ContainsFunc(h.roster.seats, h.awaitsSilentPeer); !w.waiting {
+	if word := h.standingWord(); !word.SameAs(w.inMap) {
+		w.inMap, w.mapped = word, rejoin.NewWordHolder(word, h.config.InFleet)
+	}
+	w.stands = h.mappedWordIsWanted() && h.wordStands(&w.mapped)
+	if w.waiting = w.Found() != nil && !h.diskVouched && slices.ContainsFunc(h.roster.seats, h.awaitsPeer); !w.waiting {
 		w.waitingSince = h.now.Mono
-	} else if h.now.Mono-w.waitingSince >= WordPatience {
+	} else if h.now.Mono-w.waitingSince >= rejoin.WordPatience {
 		h.vouchOnWord(w.Found())
 	}
+}
+
+func (h *Host) standingWord() *cell.StandingWord {
+	if h.confirmed == nil || h.confirmed.Ledger.Word == nil || h.confirmed.Ledger.Word.Withdrawn {
+		return nil
+	}
+	return h.confirmed.Ledger.Word
+}
+
+func (h *Host) mappedWordIsWanted() bool {
+	return h.word.mapped.Found() != nil && h.now.Mono < h.word.wantedUntil
+}
+
+func (s services) StandingWord() *cell.StandingWord { return s.h.word.mapped.Found() }
+
+func (s services) WordStands() bool {
+	s.h.word.wantedUntil = s.h.now.Mono + 2*choresEvery
+	return s.h.word.stands
 }
 
 // saveWord waits for the log, which may have the entries by which the replicas have caught up.
@@ -76,33 +102,60 @@ func (h *Host) saveWord(word *cell.StandingWord) {
 	})
 }
 
-func (h *Host) awaitsSilentPeer(s *seat) bool {
-	return slices.ContainsFunc(s.WaitsFor(), func(node cell.NodeID) bool { return node != h.config.Self && !h.peers.Up(node) })
+// awaitsPeer counts one that is up too, since a peer whose disk hangs sends heartbeats and no testimony.
+func (h *Host) awaitsPeer(s *seat) bool {
+	return slices.ContainsFunc(s.WaitsFor(), func(node cell.NodeID) bool { return node != h.config.Self })
+}
+
+// wordStands reports whether the clocks show that a holder's word has not ended. If too few of the node's peers answer, as
+// when a large rack is dark, it asks the rest of the cell, and a later call has their answers.
+func (h *Host) wordStands(holder *rejoin.WordHolder) bool {
+	word := holder.Found()
+	count := func(nodes []cell.NodeID) celltime.Count {
+		return h.clock.CountWithin(nodes, kv.TimestampOf(word.Given), kv.TimestampOf(word.Until), h.reading)
+	}
+	if near := count(h.clock.Peers()); 2*near.Heard > near.All || h.known == nil {
+		return holder.MayVouch(near)
+	}
+	var others []cell.NodeID
+	for _, n := range h.known.Nodes {
+		if n.Pool == cell.PoolCheckout && n.ID != h.config.Self {
+			others = append(others, n.ID)
+			h.outbox.add(n.ID, message.Message{Clock: new(h.clock.Question(n.ID, h.reading))})
+		}
+	}
+	h.nextChores = min(h.nextChores, h.now.Mono+h.peers.Linger()/2) // The answers must still count then.
+	return holder.MayVouch(count(h.clock.Peers())) || holder.MayVouch(count(others))
 }
 
 func (h *Host) vouchOnWord(word *cell.StandingWord) {
-	inside, clocks := h.clock.CountWithin(kv.TimestampOf(word.Given), kv.TimestampOf(word.Until), h.reading)
-	if !h.word.MayVouch(inside, clocks) || !h.VouchForDisk() {
+	if !h.wordStands(&h.word.WordHolder) || !h.VouchForDisk() {
 		return
 	}
 	h.word.waiting, h.word.vouchedAt = false, time.UnixMicro(int64(h.now.Wall)).UTC()
-	h.config.Logger.Warn("this node has vouched for its disk on an operator's standing word, and no longer waits for silent peers",
+	h.config.Logger.Warn("this node has vouched for its disk on an operator's standing word, and no longer waits for its peers",
 		"by", word.By, "until", word.Until, "silent", h.peers.Silent())
 	if h.config.VouchedOnWord != nil {
 		h.config.VouchedOnWord(word)
 	}
 }
 
-// WordWitnesses returns the addresses in other cells that the shell should now ask for the time. Over says that there will be no more.
-func (h *Host) WordWitnesses() (addrs []string, over bool) {
-	if w := &h.word; w.waiting && w.Found() != nil {
-		return w.Found().Witnesses, false
+// WordWitnesses returns the addresses in other cells that the shell should now ask for the time.
+func (h *Host) WordWitnesses() []string {
+	switch w := &h.word; {
+	case w.waiting && w.Found() != nil:
+		return w.Found().Witnesses
+	case h.mappedWordIsWanted():
+		return w.mapped.Found().Witnesses
 	}
-	return nil, h.word.Found() == nil || h.diskVouched
+	return nil
 }
 
 // HearWordWitnesses takes the agreed cell times of all those that have answered, and are in other cells.
-func (h *Host) HearWordWitnesses(times []time.Time) { h.word.HearOtherCells(times) }
+func (h *Host) HearWordWitnesses(times []time.Time) {
+	h.word.HearOtherCells(times)
+	h.word.mapped.HearOtherCells(times)
+}
 
 func (w *standingWord) report() (r cell.WordReport) {
 	if r.VouchedAt = w.vouchedAt; w.saved != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 )
 
 // This file adds an operator's standing word to the model. The decisions are the real WordHolder's. Disks are restored
@@ -74,6 +75,7 @@ func (m *model) useWord(s state, n int, try attempt) {
 }
 
 // mayVouch takes the worst case, in which each wrong clock shows a time inside the word, and so does one other cell.
+// The right clocks are then silent.
 func (m *model) mayVouch(phase wordPhase, n int, wrong set) bool {
 	now, inside := modelWord.Given, m.nodes
 	if phase == wordEnded {
@@ -86,5 +88,5 @@ func (m *model) mayVouch(phase wordPhase, n int, wrong set) bool {
 	if m.does(asksOtherCells) {
 		holder.HearOtherCells([]time.Time{modelWord.Given, now})
 	}
-	return holder.MayVouch(inside, m.nodes)
+	return holder.MayVouch(celltime.Count{Within: inside, Heard: inside, All: m.nodes})
 }

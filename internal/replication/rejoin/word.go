@@ -4,7 +4,12 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 )
+
+// WordPatience is how long a node waits for a peer, and a home for its standby, before it acts on a standing word. Their
+// answers are still the safer way back, since they also cover a false word, and damage that looks like a torn write.
+const WordPatience = 10 * time.Second
 
 // A WordHolder decides when a node may vouch for its own disk on an operator's standing word. See journal/6341.
 //
@@ -52,8 +57,9 @@ func (h *WordHolder) HearOtherCells(times []time.Time) {
 	}
 }
 
-// MayVouch takes how many of the wall clocks of the node and its peers put the time inside the word, and how many there
-// are, with those that are silent.
-func (h *WordHolder) MayVouch(inside, clocks int) bool {
-	return h.found != nil && inside > max(1, clocks/2) && (h.confirmed || !h.inFleet)
+// MayVouch takes a count of the wall clocks of the node's peers, or of its cell, that put the time inside the word.
+// Once the word has ended, most of those clocks show that. So half of them are enough, unless the rest are heard.
+func (h *WordHolder) MayVouch(clocks celltime.Count) bool {
+	enough := clocks.Within > max(1, clocks.Heard/2) && 2*clocks.Within >= clocks.All
+	return h.found != nil && enough && (h.confirmed || !h.inFleet)
 }

@@ -48,6 +48,10 @@ type leaderState struct {
 
 	reopening uint64 // The index of the entry that counts a reopening, while the range is still cold; see warmth.go.
 
+	// The entry at wordIndex was proposed after the leader had learned of this standing word.
+	word      *cell.StandingWord
+	wordIndex uint64
+
 	catchUpCredit uint64 // Bytes; see catchup.go.
 
 	freezing freezing // See freeze.go.

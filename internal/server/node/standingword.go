@@ -11,16 +11,8 @@ import (
 )
 
 // WordWitnesses implements membership.Plane.
-func (p *plane) WordWitnesses(ctx context.Context) (addrs []string, over bool) {
-	type witnesses struct {
-		addrs []string
-		over  bool
-	}
-	w, err := ask(ctx, p.loop, func(h *multiraft.Host) (w witnesses) {
-		w.addrs, w.over = h.WordWitnesses()
-		return w
-	})
-	return w.addrs, w.over || err != nil
+func (p *plane) WordWitnesses(ctx context.Context) ([]string, error) {
+	return ask(ctx, p.loop, (*multiraft.Host).WordWitnesses)
 }
 
 // HearWordWitnesses implements membership.Plane.

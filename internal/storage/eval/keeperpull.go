@@ -206,7 +206,7 @@ func (p keeperPull) fetch(answer *Kept) ([]byte, error) {
 
 // awaits reports whether a follower or a keeper has yet to compare itself with a cold range.
 func (g *gate) awaits(id keyspace.TableID) bool {
-	return g.cold && id != 0 && !slices.Contains(g.compared, id)
+	return g.cold && !g.waived && id != 0 && !slices.Contains(g.compared, id)
 }
 
 // agreesWith reports whether the range is known to have all that its keepers have. A cold one must first be sure which they are,

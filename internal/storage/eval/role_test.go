@@ -17,7 +17,7 @@ func TestEachSpanFlagHasItsOwnNumber(t *testing.T) {
 		withFormat6Reporters: 10, withReopenings: 11, withReplaced: 12, withLossEpoch: 13, withGaps: 14, withShownExpired: 15,
 		needsLease: 16, withLastWrite: 17, belowMark: 18, frozenCold: 19, waitsForStandby: 20, hasCandidate: 21, withLossBegan: 22,
 		withBackfill: 23, withFeed: 24, withPurge: 25, withDeleteLog: 26, withReopenedAt: 27, withKeepers: 28, standbyLeaving: 29,
-		held: 30, withFill: 31,
+		held: 30, withFill: 31, withWord: 32,
 	} {
 		if all |= flag; flag != 1<<bit {
 			t.Errorf("the flag of bit %d has moved to bit %d", bit, bits.TrailingZeros64(flag))

@@ -29,8 +29,6 @@ var scripts = []script{
 	{command: "ops-6-restored-shards-cannot-be-reopened.py", bug: knownbug.Bug{ID: "ops-6", Symptom: verdict, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
-	{command: "store-2-standing-word-waits-for-a-hung-disk.py", realDisk: true, bug: knownbug.Bug{ID: "store-2", Symptom: verdict, Soak: true}},
-	{command: "store-3-standing-word-fails-with-a-rack-dark.py", realDisk: true, bug: knownbug.Bug{ID: "store-3", Symptom: verdict, Soak: true}},
 	{command: "api-10-live-cells-orders-wait-for-a-dead-cell.py", bug: knownbug.Bug{ID: "api-10", Symptom: verdict, Soak: true}},
 
 	// Feeds and listings.
