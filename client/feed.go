@@ -25,6 +25,9 @@ const (
 
 	feedRetryPause = 250 * time.Millisecond
 
+	// feedProgressEvery is how long Next goes on with no change, before it returns so that its cursor can be stored.
+	feedProgressEvery = time.Second
+
 	// maxFeedRequests bounds those on their way. Half are kept for the parts that answer, so a dead cell holds up no other.
 	maxFeedRequests = 512
 
@@ -111,7 +114,8 @@ type Feed struct {
 	carts   *cartScan // Nil unless an inventory's first scan has yet to end.
 
 	saidCaughtUp bool
-	err          error // It ends the feed.
+	idleCursor   FeedCursor // As of the last call of hasProgressed that looked.
+	err          error      // It ends the feed.
 }
 
 // A feedPart waits for at most one request, whose callback sets the feedAnswer.
@@ -159,6 +163,7 @@ func (t *Table) Changes(ctx context.Context, options FeedOptions) (*Feed, error)
 			return nil, err
 		}
 	}
+	f.idleCursor = f.Cursor()
 	return f, nil
 }
 
@@ -235,11 +240,13 @@ func (f *Feed) cursor() (c changefeed.Cursor) {
 	return c
 }
 
-// Next waits for more changes. It also returns, perhaps with none, when the feed has first caught up, and when a request
-// of its own has failed. If the context ends, the error matches the context's, and Next may be called again.
+// Next waits for more changes. It also returns, perhaps with none, when the feed has first caught up, when a request of its
+// own has failed, and about once a second while its cursor moves past the changes of other tables or shares.
+// If the context ends, the error matches the context's, and Next may be called again.
 func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
+	lookAt := time.Now().Add(feedProgressEvery)
 	for f.carts != nil {
-		if batch, err := f.scanCarts(ctx); err != nil || batch.Stalled != nil || len(batch.Changes) > 0 {
+		if batch, err := f.scanCarts(ctx); err != nil || batch.Stalled != nil || len(batch.Changes) > 0 || f.hasProgressed(&lookAt) {
 			return batch, err
 		}
 	}
@@ -262,6 +269,7 @@ func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
 			size += len(page.Changes[i].Key) + len(page.Changes[i].Value) + changeOverhead
 		}
 		news = news || err != nil || p.stalled != nil || len(batch.Changes)+len(batch.Dropped) > 0 || !f.saidCaughtUp && f.caughtUp()
+		news = news || f.hasProgressed(&lookAt)
 	}
 	if f.err != nil && len(batch.Changes)+len(batch.Dropped) == 0 {
 		return batch, f.err
@@ -275,6 +283,16 @@ func (f *Feed) Next(ctx context.Context) (batch ChangeBatch, _ error) {
 	batch.CaughtUp = f.saidCaughtUp
 	f.ask(true) // The next pages arrive while the caller deals with these.
 	return batch, nil
+}
+
+// hasProgressed reports whether the cursor has moved since it last looked. It looks only from a time on, which it then puts off.
+func (f *Feed) hasProgressed(lookAt *time.Time) bool {
+	if time.Now().Before(*lookAt) {
+		return false
+	}
+	before := f.idleCursor
+	f.idleCursor, *lookAt = f.Cursor(), time.Now().Add(feedProgressEvery)
+	return f.idleCursor != before
 }
 
 func (f *Feed) caughtUp() bool {

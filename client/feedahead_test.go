@@ -35,15 +35,20 @@ func (c *farConn) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// The sizes change now and then, so that some excerpts do not fit in their pages.
-func TestADistantConsumerReadsAheadAndGetsEachChangeInOrder(t *testing.T) {
-	ctx, name := t.Context(), "far-"+strings.ToLower(rand.Text()[:8])
-	err := adminapi.Retry(ctx, func(string) {}, func(ctx context.Context) error {
+func tableWithFeed(t *testing.T) (name string) {
+	name = "feed-" + strings.ToLower(rand.Text()[:8])
+	err := adminapi.Retry(t.Context(), func(string) {}, func(ctx context.Context) error {
 		return adminapi.Client{Addr: cellAddrs()[0]}.CreateTable(ctx, adminapi.TableSpec{Name: name, Replicas: 3, Feed: adminapi.MillisOf(time.Hour)})
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return name
+}
+
+// The sizes change now and then, so that some excerpts do not fit in their pages.
+func TestADistantConsumerReadsAheadAndGetsEachChangeInOrder(t *testing.T) {
+	ctx, name := t.Context(), tableWithFeed(t)
 	near := shared.client.Table(name)
 	start, err := near.Changes(ctx, client.FeedOptions{})
 	if err != nil {
@@ -78,5 +83,28 @@ func TestADistantConsumerReadsAheadAndGetsEachChangeInOrder(t *testing.T) {
 	}
 	if err != nil || got != writes {
 		t.Errorf("it got %d of %d changes: %v", got, writes, err)
+	}
+}
+
+func TestAConsumerWithNoChangeOfItsOwnIsGivenItsCursorAsItMoves(t *testing.T) {
+	ctx, table := t.Context(), shared.client.Table(tableWithFeed(t))
+	const key = "busy"
+	feed, err := table.Changes(ctx, client.FeedOptions{Shares: 1024, Share: int(client.Position(key)>>54) ^ 1}) // It is in the same range.
+	if err != nil {
+		t.Fatal(err)
+	}
+	if batch, err := feed.Next(ctx); err != nil || !batch.CaughtUp {
+		t.Fatalf("the first batch is %+v, %v", batch, err)
+	}
+	before := feed.Cursor()
+	if _, err := table.Put(ctx, key, []byte("1")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for feed.Cursor() == before {
+		if batch, err := feed.Next(ctx); err != nil || len(batch.Changes) > 0 {
+			t.Fatalf("the next batch is %+v, %v", batch, err)
+		}
 	}
 }

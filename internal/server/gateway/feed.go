@@ -71,23 +71,35 @@ func givenTime(t *timestamppb.Timestamp) time.Time {
 	return time.Unix(0, 0)
 }
 
+// A changeSource is a client.Feed.
+type changeSource interface {
+	Next(context.Context) (client.ChangeBatch, error)
+	Cursor() client.FeedCursor
+}
+
 // gatherChanges joins batches until every part of the table has answered, and either some have changed or a time has come.
-func gatherChanges(call context.Context, feed *client.Feed, waitUntil time.Time) (*pb.ChangesResponse, error) {
+// A call that has only passed the changes of other tables answers before its deadline, so that the next goes on from there.
+func gatherChanges(call context.Context, feed changeSource, waitUntil time.Time) (*pb.ChangesResponse, error) {
+	early, cancel := beforeDeadline(call)
+	defer cancel()
 	var whole client.ChangeBatch
-	ctx, size, cursor := call, 0, feed.Cursor()
+	ctx, size, start := early, 0, feed.Cursor()
 	for size < feedResponseSize && (size == 0 || !whole.CaughtUp) {
 		batch, err := feed.Next(ctx)
 		if len(batch.Changes)+len(batch.Dropped) == 0 {
 			err = cmp.Or(err, batch.Stalled)
 		}
-		waited := ctx.Err() != nil && whole.CaughtUp
-		if err != nil && size == 0 && !waited {
-			return nil, err
+		if err != nil && (size > 0 || ctx.Err() != nil && (whole.CaughtUp || feed.Cursor() != start)) {
+			break
+		}
+		if err != nil && early.Err() != nil && ctx == early {
+			ctx = call
+			continue
 		}
 		if err != nil {
-			break // The cursor is from before this batch.
+			return nil, err
 		}
-		if !memoryOf(call).takeForReply(itemsOfChanges(batch.Changes)) {
+		if len(batch.Changes) > 0 && !memoryOf(call).takeForReply(itemsOfChanges(batch.Changes)) {
 			return nil, errNoRoom
 		}
 		stop := func() {}
@@ -99,9 +111,17 @@ func gatherChanges(call context.Context, feed *client.Feed, waitUntil time.Time)
 		}
 		defer stop()
 		whole.Append(batch)
-		size, cursor = size+added, feed.Cursor()
+		size += added
 	}
-	return responseOf(whole, cursor), nil
+	return responseOf(whole, feed.Cursor()), nil
+}
+
+// beforeDeadline returns a context that ends with a quarter of a call's time left.
+func beforeDeadline(call context.Context) (context.Context, context.CancelFunc) {
+	if deadline, ok := call.Deadline(); ok {
+		return context.WithTimeout(call, time.Until(deadline)*3/4)
+	}
+	return context.WithCancel(call)
 }
 
 func itemsOfChanges(changes []client.Change) []client.Item {

@@ -32,8 +32,6 @@ var scripts = []script{
 	{command: "api-10-live-cells-orders-wait-for-a-dead-cell.py", bug: knownbug.Bug{ID: "api-10", Symptom: verdict, Soak: true}},
 
 	// Feeds and listings.
-	{command: "api-6-grpc-consumer-never-gets-past-a-neighbor.py", bug: knownbug.Bug{ID: "api-6", Symptom: verdict, Soak: true}},
-	{command: "api-2-running-consumer-gets-cursor-too-old.py", bug: knownbug.Bug{ID: "api-2", Symptom: verdict, Soak: true}},
 	{command: "fleetrec-8-new-cell-and-failover-end-every-cursor.py", bug: knownbug.Bug{ID: "fleetrec-8", Symptom: verdict, Soak: true}},
 	{command: "shown-13-dead-cell-holds-up-an-old-cursors-other-keys.py", bug: knownbug.Bug{ID: "shown-13", Symptom: verdict, Soak: true}},
 	{command: "api-3-listing-stops-at-its-own-cursor.py", load: "holds", bug: knownbug.Bug{ID: "api-3", Symptom: verdict, Soak: true}},

@@ -44,11 +44,11 @@ var live = []check{
 	{"loop", func(v Vitals) bool { return v.Stuck }, "the node's replicas do not answer"},
 }
 
+// A full disk is no check. Such a node still reads, deletes and passes calls on, and the disks of a cell fill together.
 var ready = slices.Concat(live, []check{
 	{"joined", func(v Vitals) bool { return !v.Joined }, "the node has not joined its cell"},
 	{"staying", func(v Vitals) bool { return v.Stopping }, "the node is stopping"},
 	{"disk", func(v Vitals) bool { return v.StatusReport.DiskHung && !v.StatusReport.SlowTogether }, "a write to the disk has not returned"},
-	{"space", func(v Vitals) bool { return v.StatusReport.DiskFull }, "the disk is nearly full"},
 	{"not_sick", isSickAlone, "the node is far slower than its peers, or lately was"},
 	{"trusted", waitsForPeers, "a restarted replica waits for its peers"},
 	{"leaders", knowsNoLeader, "none of the node's ranges has a leader that it can hear"},

@@ -49,7 +49,8 @@ func TestChecks(t *testing.T) {
 		"it waits for a cell": {Vitals{}, "", "joined"},
 		"it is stopping":      {Vitals{Joined: true, Stopping: true}, "", "staying"},
 		"every disk is slow":  {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true, Sick: cell.SlowDisk, SlowTogether: true}}, "", ""},
-		"its disk is ill":     {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskFull: true, DiskHung: true}}, "", "disk space"},
+		"its disk is ill":     {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true}}, "", "disk"},
+		"its disk is full":    {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskFull: true}}, "", ""},
 		"it is sick":          {Vitals{Joined: true, StatusReport: cell.StatusReport{Sick: cell.ShortOfCPU}}, "", "not_sick"},
 		"it is stuck":         {Vitals{Joined: true, Stuck: true}, "loop", "loop"},
 	} {
