@@ -211,7 +211,7 @@ func (l *Log) Overstretched(extra uint64) bool {
 // Trim drops the oldest segments. Durable gives the index up to which each
 // range's state is on disk without the log; a range that is not in it has none.
 func (l *Log) Trim(durable map[cell.RangeID]uint64) error {
-	keep := l.head.segment - segmentsKept*3/4
+	keep := l.spareLaggards(l.head.segment-segmentsKept*3/4, durable)
 	for _, id := range slices.Sorted(maps.Keys(l.ranges)) {
 		if err := l.ranges[id].trim(keep, durable[id]); err != nil {
 			return err
@@ -224,6 +224,29 @@ func (l *Log) Trim(durable map[cell.RangeID]uint64) error {
 		l.retire = append(l.retire, l.oldest)
 	}
 	return nil
+}
+
+// cheapMove is how many bytes of entries Trim moves without a second thought. Its caller's event loop waits for that.
+const cheapMove = 4 << 20
+
+// spareLaggards returns the first segment to keep, which is before wanted if too much would otherwise have to move. A range
+// whose store is merely behind, as after a slow flush, needs its entries only until the next one. Only a range that has not
+// advanced by then has stalled, and must let the segments go.
+func (l *Log) spareLaggards(wanted segment, durable map[cell.RangeID]uint64) (keep segment) {
+	var laggards []*RangeLog
+	var weight uint64
+	for id, r := range l.ranges {
+		if needed := max(durable[id], r.base.Index) + 1; needed <= r.Last().Index && r.slot(needed).at.segment < wanted && needed != r.sparedAt {
+			laggards, weight = append(laggards, r), weight+r.Weight(needed-1)
+		}
+	}
+	if keep = wanted; weight > cheapMove {
+		for _, r := range laggards {
+			r.sparedAt = max(durable[r.id], r.base.Index) + 1
+			keep = min(keep, r.slot(r.sparedAt).at.segment)
+		}
+	}
+	return keep
 }
 
 // Prune forgets the log of every range that keep turns down.

@@ -131,6 +131,38 @@ func TestAStalledRangeNeitherLosesEntriesNorHoldsTheLog(t *testing.T) {
 	}
 }
 
+// A flush outlasts the whole log, so what it has made durable ends before the segments that are to go.
+func TestATrimMovesManyEntriesOnlyForARangeThatHasStalled(t *testing.T) {
+	const entrySize = 256 << 10
+	r := open(t, vfs.NewMem(), segmentsKept*2*entrySize)
+	log := r.attach(1, first)
+	overgrow := func() {
+		for range 3 * segmentsKept {
+			log.Save(&pb.Message{Entries: []*pb.Entry{{Term: new(uint64(2)), Index: new(log.Last().Index + 1), Data: make([]byte, entrySize)}}})
+			r.sync()
+		}
+	}
+	trim := func(durable uint64) (moved int64) {
+		r.must(r.log.Trim(map[cell.RangeID]uint64{1: durable}))
+		defer r.sync()
+		return r.log.Untaken()
+	}
+	var durable uint64
+	for range 4 {
+		durable = log.Last().Index
+		overgrow()
+		if moved, segments := trim(durable), r.log.head.segment-r.log.oldest; moved > entrySize || segments > 2*segmentsKept {
+			t.Fatalf("a trim moved %d bytes, and left %d segments", moved, segments)
+		}
+	}
+	if trim(durable); r.log.head.segment-r.log.oldest > segmentsKept {
+		t.Error("a range that has stalled holds the log")
+	}
+	if first, _ := log.FirstIndex(); first != durable+1 {
+		t.Errorf("the log begins at %d, and only %d is durable", first, durable)
+	}
+}
+
 // A reused file still has its old batches, whole, after the new ones. Here the
 // new are of the same sizes, so the next old one starts just where they end.
 func TestAReusedFileDoesNotBringBackItsPast(t *testing.T) {

@@ -39,6 +39,7 @@ type RangeLog struct {
 	base     Position // The entry before the first.
 	slots    []slot
 	released uint64 // No entry up to this index is held in memory.
+	sparedAt uint64 // The first entry that it needed when a trim last waited for it.
 }
 
 type slot struct {
