@@ -46,29 +46,49 @@ func (d *inventoryDriver) confirmLayout() error {
 }
 
 // askLeaderOf has the router learn the layout from a node that has just served a shard, whether that is open or not.
+// While that node is silent it reads the shard again, since only a call finds a new leader.
 func (d *inventoryDriver) askLeaderOf(shard inventory.Shard) error {
-	carts, r := d.state.tables[inventory.Carts], d.state.router
+	const patience = 250 * time.Millisecond
+	r := d.state.router
+	q := r.newInventoryQuery(d.state.tables[inventory.Carts].name)
+	at := keyspace.Bounds{First: shard.Position(), Last: shard.Position()}
+	answered := false
+	for !answered {
+		if err := d.awaitService(shard); err != nil {
+			return err
+		}
+		servedAt := time.Now()
+		err := r.poll(d.ctx, q.news, func(now time.Time) (done bool, _ error) {
+			if answered = len(q.answered) > 0; answered || now.Sub(servedAt) > patience {
+				return true, nil
+			}
+			for home := range r.table(q.lookup.table).targets(homeRequest, at) {
+				if home.cell != nil {
+					r.ask(home.cell.node(home.LeaderAddr()), q.lookup, now)
+				}
+			}
+			return false, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitService returns once a shard's range has answered a read.
+func (d *inventoryDriver) awaitService(shard inventory.Shard) error {
 	for {
 		err := d.state.protocol.CheckOpen(d, shard)
 		failure, failed := errors.AsType[*inventory.Error](err)
 		if !failed || failure.Code == inventory.ShardClosed {
-			break
+			return nil
 		}
 		if d.refusal.Load() != nil || d.Remaining() <= minWidenInterval {
 			return d.explain(err)
 		}
 		d.Wait(nil, minWidenInterval)
 	}
-	q := r.newInventoryQuery(carts.name)
-	at := keyspace.Bounds{First: shard.Position(), Last: shard.Position()}
-	return r.poll(d.ctx, q.news, func(now time.Time) (done bool, _ error) {
-		for home := range r.table(q.lookup.table).targets(homeRequest, at) {
-			if len(q.answered) == 0 && home.cell != nil {
-				r.ask(home.cell.node(home.LeaderAddr()), q.lookup, now)
-			}
-		}
-		return len(q.answered) > 0, nil
-	})
 }
 
 func (r *router) newInventoryQuery(table string) *routeQuery {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -50,4 +51,24 @@ func TestOnlyAServingHomeCanDenyACellOfAnInventory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALayoutIsConfirmedThoughTheLeaderThatServedAShardDiesAtOnce(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		for _, cell := range []string{"east", "west", "north"} {
+			f.with(cell, func(c *fleetCell) {
+				c.inventory = &wire.Inventory{Cells: []string{"east"}, Regions: map[string]string{"east": "east"}, Shards: 1}
+				c.beforeRestore = true
+				c.refuse = func(cmd kv.Command) *kv.Result {
+					c.beforeRestore, c.dead = false, cell+"/3"
+					return &kv.Result{Items: make([]kv.Item, len(cmd.Ops))}
+				}
+			})
+		}
+		defer time.Sleep(time.Minute)
+		id := inventory.CartID{Cell: "mars", Born: kv.TimestampOf(time.Now()), Random: 1}
+		if _, err := f.client(Config{}, "west/1").Inventory("shop").Cart(t.Context(), id.String()); !errors.Is(err, ErrInvalid) {
+			t.Errorf("the read ended in %v", err)
+		}
+	})
 }

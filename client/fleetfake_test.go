@@ -38,6 +38,7 @@ type fleetCell struct {
 	roundTrip time.Duration
 	silent    bool    // What is sent to it is lost.
 	cut       bool    // Likewise, unless it comes through another cell.
+	dead      string  // Likewise for the node at this address.
 	refusal   kv.Code // Of every command.
 	lag       time.Duration
 	clock     kv.Timestamp
@@ -159,7 +160,7 @@ func (f *fakeFleet) serve(name, addr string, conn net.Conn) {
 				c.tunneled++
 			}
 			switch {
-			case relay == "" && c.cut, relay != "" && f.cells[relay].silent:
+			case addr == c.dead, relay == "" && c.cut, relay != "" && f.cells[relay].silent:
 			case kind == wire.KindHello && c.statesTime:
 				now := kv.TimestampOf(time.Now().Add(c.timeOffset))
 				f.send(c, conn, 0, wire.Frame(wire.KindWelcome, binary.BigEndian.AppendUint64(nil, uint64(now))))

@@ -142,3 +142,18 @@ func (f *fleet) putMap(n *node, m *cell.Map) {
 	f.must(err)
 	f.must(file.Close())
 }
+
+func TestANodeKnowsWhileItIsOutOfTouchWithItsCell(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(4)
+		n := f.nodes[slices.IndexFunc(f.nodes, func(n *node) bool { return n != f.cellController() })]
+		for _, cutOff := range []bool{false, true, false} {
+			for _, other := range f.nodes {
+				other.freeze(cutOff && other != n)
+			}
+			if time.Sleep(20 * time.Second); n.member.IsOutOfTouch() != cutOff {
+				t.Errorf("with its peers frozen: %v, the node says the opposite", cutOff)
+			}
+		}
+	})
+}

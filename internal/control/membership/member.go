@@ -167,6 +167,7 @@ type Member struct {
 	self     cell.NodeID     // Set before joined is closed.
 	boot     atomic.Int64
 	leaving  atomic.Bool
+	unheard  atomic.Bool // See IsOutOfTouch.
 
 	folderCellID string // The cell that the data folder named when the process began.
 	processes    processTable

@@ -19,12 +19,19 @@ type reporter struct {
 	slow     int // How often the time that a reply is given has been doubled.
 }
 
+// outOfTouchAfter is in intervals between reports. It allows for an election of the controller.
+const outOfTouchAfter = 3
+
+// IsOutOfTouch reports whether the node's reports have gone unanswered for some seconds.
+func (m *Member) IsOutOfTouch() bool { return m.unheard.Load() }
+
 // keepReporting reports when the controller asks, and early if something changes.
 // It ends with an error only if the map or the controller says that this process must stop.
 func (m *Member) keepReporting(ctx context.Context) error {
 	interval := m.cfg.Policy.ReportInterval
 	due, retry := time.NewTimer(0), time.Duration(0)
 	defer due.Stop()
+	answeredAt := time.Now()
 	r := &reporter{Member: m}
 	defer r.hangUp()
 	m.makeReport(ctx, interval) // The first search must know of any trust in the log; see rival.go.
@@ -42,8 +49,9 @@ func (m *Member) keepReporting(ctx context.Context) error {
 			return err
 		}
 		if err == nil {
-			retry = 0
-		} else {
+			retry, answeredAt = 0, time.Now()
+		}
+		if m.unheard.Store(time.Since(answeredAt) > outOfTouchAfter*interval); err != nil {
 			m.search(ctx)
 			m.confirmWithoutReports()
 			next, retry = retry, min(2*retry+interval/20, interval/2)

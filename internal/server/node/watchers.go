@@ -35,7 +35,7 @@ func (d *listeners) statusReport(ctx context.Context) (cell.NodeID, cell.StatusR
 
 // examine asks only the loop, because a question to a hung disk would not return.
 func (d *listeners) examine(ctx context.Context) health.Vitals {
-	vitals := health.Vitals{Joined: d.plane.ready.Load(), Stopping: d.member.IsLeaving()}
+	vitals := health.Vitals{Joined: d.plane.ready.Load(), Stopping: d.member.IsLeaving(), OutOfTouch: d.member.IsOutOfTouch()}
 	if vitals.Joined {
 		statusReport, err := ask(ctx, d.plane.loop, (*multiraft.Host).StatusReport)
 		vitals.StatusReport, vitals.Stuck = statusReport, err != nil

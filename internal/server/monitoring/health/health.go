@@ -30,6 +30,7 @@ const (
 type Vitals struct {
 	Joined       bool
 	Stopping     bool
+	OutOfTouch   bool // Its cell's controller has not answered it lately.
 	Stuck        bool // It has joined, and gave no StatusReport in time.
 	StatusReport cell.StatusReport
 }
@@ -51,7 +52,7 @@ var ready = slices.Concat(live, []check{
 	{"disk", func(v Vitals) bool { return v.StatusReport.DiskHung && !v.StatusReport.SlowTogether }, "a write to the disk has not returned"},
 	{"not_sick", isSickAlone, "the node is far slower than its peers, or lately was"},
 	{"trusted", waitsForPeers, "a restarted replica waits for its peers"},
-	{"leaders", knowsNoLeader, "none of the node's ranges has a leader that it can hear"},
+	{"leaders", knowsNoLeader, "the node can hear no leader"},
 })
 
 func waitsForPeers(v Vitals) bool {
@@ -60,10 +61,13 @@ func waitsForPeers(v Vitals) bool {
 
 // knowsNoLeader asks for one leader, not all: one lost range must not take a whole
 // cell out of a load balancer. A leader counts only with a majority in earshot,
-// because an idle one may not have noticed that it is alone.
+// because an idle one may not have noticed that it is alone. A node with no replicas goes by its cell's controller.
 func knowsNoLeader(v Vitals) bool {
+	if len(v.StatusReport.Replicas) == 0 {
+		return v.OutOfTouch
+	}
 	hears := func(node cell.NodeID) bool { return node != 0 && !slices.Contains(v.StatusReport.Silent, node) }
-	return len(v.StatusReport.Replicas) > 0 && !slices.ContainsFunc(v.StatusReport.Replicas, func(r cell.ReplicaStatusReport) bool {
+	return !slices.ContainsFunc(v.StatusReport.Replicas, func(r cell.ReplicaStatusReport) bool {
 		return hears(r.Leader) && r.Range.HasQuorum(hears)
 	})
 }

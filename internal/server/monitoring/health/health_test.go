@@ -42,17 +42,18 @@ func TestChecks(t *testing.T) {
 		vitals      Vitals
 		live, ready string
 	}{
-		"a batch node":        {holding(), "", ""},
-		"one range is lost":   {holding(led(0, 1, 8, 9), led(2, 1, 2, 9)), "", ""},
-		"it is cut off":       {holding(led(0, 1, 2, 3), led(9, 1, 2, 9), led(1, 1, 8, 9)), "", "leaders"},
-		"it has restarted":    {holding(restarted), "", "trusted"},
-		"it waits for a cell": {Vitals{}, "", "joined"},
-		"it is stopping":      {Vitals{Joined: true, Stopping: true}, "", "staying"},
-		"every disk is slow":  {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true, Sick: cell.SlowDisk, SlowTogether: true}}, "", ""},
-		"its disk is ill":     {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true}}, "", "disk"},
-		"its disk is full":    {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskFull: true}}, "", ""},
-		"it is sick":          {Vitals{Joined: true, StatusReport: cell.StatusReport{Sick: cell.ShortOfCPU}}, "", "not_sick"},
-		"it is stuck":         {Vitals{Joined: true, Stuck: true}, "loop", "loop"},
+		"a batch node":         {holding(), "", ""},
+		"a cut-off batch node": {Vitals{Joined: true, OutOfTouch: true}, "", "leaders"},
+		"one range is lost":    {holding(led(0, 1, 8, 9), led(2, 1, 2, 9)), "", ""},
+		"it is cut off":        {holding(led(0, 1, 2, 3), led(9, 1, 2, 9), led(1, 1, 8, 9)), "", "leaders"},
+		"it has restarted":     {holding(restarted), "", "trusted"},
+		"it waits for a cell":  {Vitals{}, "", "joined"},
+		"it is stopping":       {Vitals{Joined: true, Stopping: true}, "", "staying"},
+		"every disk is slow":   {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true, Sick: cell.SlowDisk, SlowTogether: true}}, "", ""},
+		"its disk is ill":      {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true}}, "", "disk"},
+		"its disk is full":     {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskFull: true}}, "", ""},
+		"it is sick":           {Vitals{Joined: true, StatusReport: cell.StatusReport{Sick: cell.ShortOfCPU}}, "", "not_sick"},
+		"it is stuck":          {Vitals{Joined: true, Stuck: true}, "loop", "loop"},
 	} {
 		mux := http.NewServeMux()
 		Handle(mux, func(context.Context) Vitals { return c.vitals })
