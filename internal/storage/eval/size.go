@@ -39,7 +39,7 @@ const (
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the
 // encodings, with the widest possible numbers.
 const (
-	maxHeaderSize  = 1250 + maxPlaceSize // Meta, the flags, and the lengths of the lists.
+	maxHeaderSize  = 1270 + maxPlaceSize // Meta, the flags, and the lengths of the lists.
 	changeOverhead = 32
 	retryOverhead  = 40
 
