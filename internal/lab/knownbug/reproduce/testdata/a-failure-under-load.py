@@ -74,7 +74,10 @@ def scene() -> Verdict:
     later = load.watch(4, "later:")
     stall_ms = load.since(began).stall_ms
     broken = stall_ms > limit_ms or later.failed > 0 or later.served_per_s < 0.95 * rate
-    return broken, f"at {rate} calls a second, expected a stall of at most {limit_ms} ms and then no failed call; it was {stall_ms} ms, and then {later}"
+    return (
+        broken,
+        f"at {rate} calls a second, expected a stall of at most {limit_ms} ms and then no failed call; it was {stall_ms} ms, and then {later}",
+    )
 
 
 judge(scene)
