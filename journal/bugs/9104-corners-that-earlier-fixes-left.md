@@ -38,7 +38,8 @@ Still open, as shown-19, with the marked test `TestStoryLaterDisksEraseNoWriteFr
 The lost writes are in a table with no standby, and the directory is down. The restored cell then receives just what it would after a power cut: no other party that answers has stored anything since its disks were copied.
 So any rule that refuses writes here refuses them after that power cut, and P20 promises that a cell serves then.
 
-ATTEMPT
+Commit `bd22e798`, on the branch `keep/b1-shown-19`, keeps such a span closed until the directory's marks have come. The marked story passes with it, and `TestStoryATableWithNoStandbyServesAfterAPowerCutWithoutTheDirectory` fails.
+It is not merged: it would narrow P20 for a power cut, to guard against a restore that an operator then undoes.
 
 ## A shared table's name that was used again before the upgrade
 

@@ -363,6 +363,15 @@ func TestStoryLaterDisksEraseNoWriteFromBeforeARestoreWasNoticed(t *testing.T) {
 	})
 }
 
+func TestStoryATableWithNoStandbyServesAfterAPowerCutWithoutTheDirectory(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+		alone := l.createIdleTableIn(home, "alone", true)
+		l.directory.each((*machine).cutPower)
+		powerCycle(home)
+		l.must(l.answersWithin(20*time.Second, alone, kv.Op{Kind: kv.Put, Key: []byte(watchedOrder)}), "P20: the table stays closed")
+	})
+}
+
 func TestStoryATrustClosesOnlyTheSpansThatLackWrites(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
 		alone := l.createIdleTableIn(home, "alone", true)
