@@ -54,7 +54,7 @@ func (c *fleetView) status() adminapi.Status {
 		status.StandingWords = append(status.StandingWords, c.cells[fleet.DirectoryCell].StandingWords...)
 		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
 	}
-	status.Verdict = c.verdict(status, slices.Concat(c.unleasedHomes(), c.closedHomes(), c.waitingHomes()))
+	status.Verdict = c.verdict(status, c.stoppedHomes())
 	status.Headroom = capacity.Forecast(c.Map, status)
 	return status
 }

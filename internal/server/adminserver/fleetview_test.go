@@ -218,3 +218,32 @@ func summary(status adminapi.Status) string {
 	}
 	return strings.Join(parts, ", ") + ": " + status.Verdict
 }
+
+func TestASpanIsJudgedByItsOwnCopiesAndNotByItsCellsDuties(t *testing.T) {
+	stop := func(name string, table uint32) func(*fleetView) {
+		return func(c *fleetView) {
+			summary := &c.cells[name].Cells[0]
+			summary.CanLose, summary.StoppedRanges, summary.TablesWithoutMajority = -1, 1, []uint32{table}
+		}
+	}
+	for name, test := range map[string]struct {
+		change func(*fleetView)
+		want   adminapi.SpanService
+	}{
+		"its keeper's cell has returned": {func(*fleetView) {}, adminapi.SpanService{Home: true, Standby: true, Keeper: true}},
+		"another table has stopped":      {stop("west-1", 9), adminapi.SpanService{Home: true, Standby: true, Keeper: true}},
+		"its home has stopped":           {stop("west-1", 7), adminapi.SpanService{Standby: true, Keeper: true}},
+		"its home is silent":             {silence("west-1"), adminapi.SpanService{Standby: true, Keeper: true}},
+		"its standby is silent":          {silence("east-1"), adminapi.SpanService{Home: true, Keeper: true}},
+		"its stream is broken":           {func(c *fleetView) { c.Streams[0].State = adminapi.StreamBroken }, adminapi.SpanService{Home: true, Keeper: true}},
+		"its keeper is full":             {func(c *fleetView) { c.LogFill = map[string]int{"old-1": 100} }, adminapi.SpanService{Home: true, Standby: true}},
+		"its keeper cannot store":        {stop("old-1", uint32(fleet.StreamTable)), adminapi.SpanService{Home: true, Standby: true}},
+	} {
+		c := healthyFleetView()
+		c.Map.Spans[0].Home.Table, c.Map.Spans[0].Keeper = 7, &fleet.Keeper{Copy: fleet.Copy{Cell: "old-1"}}
+		test.change(c)
+		if got := *c.judgeSpans()[0].Serves; got != test.want {
+			t.Errorf("when %s, got %+v", name, got)
+		}
+	}
+}

@@ -41,7 +41,7 @@ func (d *Server) status(ctx context.Context, req adminapi.StatusRequest) (admina
 		c := d.fleetView(ctx)
 		status := c.status()
 		if req.Spans {
-			status.Spans = c.DescribeSpans(c.Map)
+			status.Spans = c.judgeSpans()
 		}
 		return status, nil
 	}

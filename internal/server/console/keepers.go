@@ -33,7 +33,7 @@ type tableRow struct {
 // A cover counts some spans by which of their cells serve. A write that waits needs the home, and the standby or the keeper.
 type cover struct {
 	Both     int `json:"both"`
-	One      int `json:"one"`
+	One      int `json:"one"` // Or both, in one cell.
 	Neither  int `json:"neither"`
 	Homeless int `json:"homeless"` // Their home does not serve. They are in no other count.
 
@@ -50,14 +50,9 @@ func (c *console) viewKept(ctx context.Context) (keptView, error) {
 }
 
 func keptViewOf(fleet fleetView, tables []adminapi.TableSpec) keptView {
-	serves, keeps := map[string]bool{}, map[string]bool{}
-	for _, c := range fleet.Cells {
-		serves[c.Name] = !c.Silent && c.Duty != "failed" && (c.StoppedRanges == 0 || c.CanLose >= 0)
-		keeps[c.Name] = serves[c.Name] && c.LogFill < 100
-	}
 	view, covers := keptView{Keeps: map[string]int{}}, map[string]cover{}
 	for _, span := range fleet.spans {
-		covers[span.Table] = covers[span.Table].with(span, serves, keeps)
+		covers[span.Table] = covers[span.Table].with(span)
 		if span.Keeper != "" {
 			view.Keeps[span.Keeper]++
 		}
@@ -65,7 +60,7 @@ func keptViewOf(fleet fleetView, tables []adminapi.TableSpec) keptView {
 	for _, spec := range adminapi.InventoriesOf(tables) {
 		closed := slices.DeleteFunc(slices.Clone(fleet.ClosedShards), func(s adminapi.ShardStatus) bool { return s.Inventory != spec.Name })
 		row := inventoryRow{spec, covers[inventory.Carts.Name(spec.Name)], closed}
-		if fleet.Directory == nil && len(fleet.Cells) == 1 && !serves[fleet.Cells[0].Name] { // It has no spans.
+		if fleet.Directory == nil && len(fleet.Cells) == 1 && fleet.Cells[0].StoppedRanges > 0 && fleet.Cells[0].CanLose < 0 { // It has no spans.
 			row.Cover.LostHomes = []string{fleet.Cells[0].Name}
 		}
 		view.Inventories = append(view.Inventories, row)
@@ -82,16 +77,17 @@ func keptViewOf(fleet fleetView, tables []adminapi.TableSpec) keptView {
 	return view
 }
 
-func (c cover) with(span adminapi.SpanStatus, serves, keeps map[string]bool) cover {
-	switch standby, keeper := serves[span.Standby], keeps[span.Keeper]; {
-	case !serves[span.Home]:
+// with goes by the verdict of status, and works out none of its own.
+func (c cover) with(span adminapi.SpanStatus) cover {
+	switch serves := cmp.Or(span.Serves, new(adminapi.SpanService)); {
+	case !serves.Home:
 		c.Homeless++
 		if !slices.Contains(c.LostHomes, span.Home) {
 			c.LostHomes = append(c.LostHomes, span.Home)
 		}
-	case standby && keeper:
+	case serves.Standby && serves.Keeper && span.Standby != span.Keeper:
 		c.Both++
-	case standby || keeper:
+	case serves.Standby || serves.Keeper:
 		c.One++
 	default:
 		c.Neither++

@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -20,6 +19,10 @@ func TestEachSpanIsCountedByTheCellsThatServeIt(t *testing.T) {
 		{Table: "group", Home: "a", Standby: "b"},
 		{Table: "refunds", Home: "a", Standby: "stopped", Keeper: "full"},
 		{Table: "plain", Home: "dead"},
+	}
+	for i, s := range fleet.spans {
+		up := func(name string) bool { return len(name) == 1 }
+		fleet.spans[i].Serves = &adminapi.SpanService{Home: up(s.Home), Standby: up(s.Standby), Keeper: up(s.Keeper)}
 	}
 	got := keptViewOf(fleet, []adminapi.TableSpec{
 		{Name: "payments", Group: "group", WaitRemote: true}, {Name: "plain"}, {Name: "refunds", Keeper: true}, {Name: "shop:carts", Shards: 2, Durable: true},
@@ -45,12 +48,9 @@ func TestEachSpanIsCountedByTheCellsThatServeIt(t *testing.T) {
 
 // After a failover in a fleet of three, the loss of that one cell stops orders.
 func TestAKeeperInItsStandbysCellIsNotCountedAsASecond(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "page-5", Symptom: `the page gives the all-clear`}) {
-		return
-	}
 	var fleet fleetView
 	fleet.Cells = []adminapi.CellStatus{{Name: "a"}, {Name: "b"}}
-	fleet.spans = []adminapi.SpanStatus{{Table: "shop:carts", Home: "a", Standby: "b", Keeper: "b"}}
+	fleet.spans = []adminapi.SpanStatus{{Table: "shop:carts", Home: "a", Standby: "b", Keeper: "b", Serves: &adminapi.SpanService{Home: true, Standby: true, Keeper: true}}}
 	view := keptViewOf(fleet, []adminapi.TableSpec{{Name: "shop:carts", Shards: 2, Durable: true}})
 	if got := view.Inventories[0].Cover; got.Both != 0 {
 		t.Errorf("the page gives the all-clear to a span whose standby and keeper share a cell: %+v", got)

@@ -131,3 +131,12 @@ func TestTheCommandToReopenAShardNamesItsOwnCell(t *testing.T) {
 	s.status.ClosedShards = []adminapi.ShardStatus{{Inventory: "shop", Shard: "west-1/0", State: adminapi.ShardClosed, DroppedIn: "east-1"}}
 	serve(t, s).awaitText("#inventories", "from east-1.*inventory reopen shop west-1 --accept-loss")
 }
+
+func TestTheAdviceOnASecondLostRegionIsACommandWithRoomToSpare(t *testing.T) {
+	s := afterAFailover(t)
+	s.status.Directory = &adminapi.DirectoryStatus{Quorum: true}
+	s.status.Policy = &adminapi.Policy{State: "active", Fences: []adminapi.PolicyFence{{Cell: "east-1", Region: "east"}}}
+	s.status.Cells[1].Silent, s.status.Streams[0].Loss = true, new(adminapi.Millis(8991))
+	s.status.Problems = []adminapi.Problem{{Code: "cell_silent", Cell: "north-1"}}
+	serve(t, s).awaitText("#problems .advice", "cellstone cell failover north-1 --max-loss=10s")
+}

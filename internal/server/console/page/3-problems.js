@@ -62,11 +62,14 @@ const advice = new Map([
 function adviceOnSilence({ cell }, fleet) {
   if (!cell || !fleet.cells.some((c) => c.name === cell && c.silent)) return; // Its message says what to try first.
   const order = fleet.policy;
-  if (order?.state === "active" && !order.holds_back?.some((hold) => hold.cell === cell)) return `The standing order will fail ${cell} over, unless it finds a reason not to.`;
+  const region = fleet.cells.find((c) => c.name === cell)?.region;
+  const covered = !order?.fenced?.some((f) => !f.failed_back && f.region !== region) && !order?.holds_back?.some((hold) => hold.cell === cell);
+  if (order?.state === "active" && covered) return `The standing order will fail ${cell} over, unless it finds a reason not to.`;
   const stranded = fleet.headroom?.some((f) => f.lost === cell && !f.region && f.stranded_spans);
-  const loss = stranded ? null : worst((fleet.streams ?? []).filter((s) => s.home === cell).map((s) => s.possible_loss_ms));
+  const stated = stranded ? null : worst((fleet.streams ?? []).filter((s) => s.home === cell).map((s) => s.possible_loss_ms));
+  const loss = stated != null && stated >= 0 ? Math.ceil(stated / 1000 + 0.25) * 1000 : null; // The bound wavers by some milliseconds.
   return [`Wait if ${cell} will be back soon, which loses nothing. Otherwise fail it over`,
-    loss != null && loss >= 0 ? [`, which drops at most ${duration(loss)} of writes: `, typed("cell", "failover", cell, `--max-loss=${Math.ceil(loss / 1000)}s`)] : "."];
+    loss != null ? [`, which drops at most ${duration(loss)} of writes: `, typed("cell", "failover", cell, `--max-loss=${loss / 1000}s`)] : "."];
 }
 
 /**

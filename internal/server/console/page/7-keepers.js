@@ -47,7 +47,7 @@ function coverOf({ both, one, neither, homeless }, writes) {
   return [
     homeless > 0 && h("div.bad", `${writes} stop in ${some(homeless)}: no home`),
     neither > 0 && h("div.bad", `${writes} stop in ${some(neither)}: no standby, and no keeper with room`),
-    one > 0 && h("div.warn", `${writes} go on with only a standby or only a keeper in ${some(one)}`),
+    one > 0 && h("div.warn", `${writes} go on, but depend on one other cell, in ${some(one)}`),
     both > 0 && one + neither + homeless === 0 && h("div.reason", "every span has a standby and a keeper")];
 }
 

@@ -20,6 +20,7 @@ interface CellStatus { region: string }
 interface CellStatus { silent?: boolean }
 interface CellStatus { standbys?: number }
 interface CellStatus { stopped_ranges?: number }
+interface CellStatus { tables_without_majority?: number[] }
 interface CellStatus { unleased?: boolean }
 interface CellStatus { unseen_ranges?: number }
 interface Change { at: string }
@@ -105,7 +106,9 @@ interface InventoryRow { feed_ms?: number }
 interface InventoryRow { keep_ms: number }
 interface InventoryRow { name: string }
 interface InventoryRow { no_standby: boolean }
+interface InventoryRow { owners?: boolean }
 interface InventoryRow { replicas: number }
+interface InventoryRow { restore_run?: number }
 interface InventoryRow { restored_cells?: string }
 interface InventoryRow { shards: number }
 interface InventoryRow { wait_remote: boolean }
@@ -206,6 +209,7 @@ interface NodeStatus { domain: string }
 interface NodeStatus { draining?: boolean }
 interface NodeStatus { leaders: number }
 interface NodeStatus { loan?: string }
+interface NodeStatus { machine?: string }
 interface NodeStatus { name: string }
 interface NodeStatus { pid?: number }
 interface NodeStatus { pool: string }
@@ -286,9 +290,13 @@ interface ShardStatus { home: string }
 interface ShardStatus { inventory: string }
 interface ShardStatus { loss_accepted?: boolean }
 interface ShardStatus { reason?: string }
+interface ShardStatus { repair?: number }
 interface ShardStatus { replayed_writes?: number }
 interface ShardStatus { shard: string }
 interface ShardStatus { state: string }
+interface SpanService { home: boolean }
+interface SpanService { keeper: boolean }
+interface SpanService { standby: boolean }
 interface SpanStatus { epoch: number }
 interface SpanStatus { first: string }
 interface SpanStatus { home: string }
@@ -300,6 +308,7 @@ interface SpanStatus { log_bytes?: number }
 interface SpanStatus { old_keeper?: string }
 interface SpanStatus { phase: string }
 interface SpanStatus { remnants?: string[] }
+interface SpanStatus { serves?: SpanService }
 interface SpanStatus { share: number }
 interface SpanStatus { standby: string }
 interface SpanStatus { table: string }
@@ -324,6 +333,7 @@ interface TaskCounts { running: number }
 interface TaskCounts { stopped: number }
 interface TaskCounts { succeeded: number }
 interface TaskCounts { unknown: number }
+interface TaskStatus { added?: boolean }
 interface TaskStatus { addrs?: Record<string, string> }
 interface TaskStatus { cell: string }
 interface TaskStatus { exit_code?: number }
