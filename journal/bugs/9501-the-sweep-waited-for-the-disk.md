@@ -11,7 +11,9 @@ Any page, a purge's too, also ends after 5 ms. After such a page the node's othe
 and an index entry would seem stale whenever a client had written its key meanwhile. A fetch that is only advice changes no decision.
 The first version skipped the fetch for rows in the cache. What is there depends on a random hash, so a seed no longer gave the same run twice. Always fetching is simpler, and moves those lookups off the loop too.
 
-**Tests.** `TestTheSweepDoesNotWaitForTheDisk`. The simulation's sweeps now go through the fetch too.
+A page that stopped halfway first listed only the rest of itself. The next then stopped halfway too, and went on at once, so a crowded node swept twice its pace. It now lists a whole page.
+
+**Tests.** `TestTheSweepDoesNotWaitForTheDisk`, `TestACrowdedNodeSweepsAboutAPageAtEachTick`. The simulation's sweeps now go through the fetch too.
 
 **Cost.** Each page waits for a goroutine, and each row is looked up twice. **What remains:** the loop still seeks in the expiry index, reads a purge's first block and searches a feed for what to trim. Each is a few reads, and is followed by that rest.
 A repeated scan still reads the keys that were written into its dead stretch.
