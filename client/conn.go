@@ -67,7 +67,7 @@ type conn struct {
 	inTurn []*rangeQueue
 
 	// statedTime is from the node's welcome. The writer uses it up when it first needs an ID, so that a cell which is never
-	// written to has no say in idClock.forCallers.
+	// written to has no say against one that agrees with this machine.
 	statedTime clockCorrection
 }
 
@@ -80,6 +80,7 @@ func (c *conn) run(ctx context.Context, n *node, dial wire.DialFunc, hello wire.
 	}
 	if c.statedTime = dialed.stated; dialed.stated.cellTime != 0 {
 		n.stated.Store(new(dialed.stated))
+		r.ids.clock.connected(new(dialed.stated))
 	}
 	c.roundTrip.Store(int64(dialed.took))
 	c.noteHeard()

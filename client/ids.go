@@ -46,6 +46,8 @@ type idClock struct {
 	mu          sync.Mutex // It guards the rest, and all changes to corrections.
 	confirmedBy *cellState // The last cell that agreed with the wall clock.
 	confirmedAt time.Time
+	everAgreed  bool             // Some node's welcome has had the time of the wall clock.
+	firstWord   *clockCorrection // What forCallers was taken from until then.
 }
 
 // date returns the time for a new ID under a correction, which may be nil.
@@ -61,6 +63,18 @@ func (c *idClock) date(correction *clockCorrection) kv.Timestamp {
 func (c *idClock) welcomed(by *cellState, stated clockCorrection, now time.Time) {
 	if cellTime := c.date(&stated); by.correction.Load() == nil && cellTime.Sub(c.date(nil)).Abs() > welcomeSlack {
 		c.refused(by, cellTime, now)
+	}
+}
+
+// connected takes the time in a node's welcome for NewRequestID, for as long as no cell has agreed with this machine's clock.
+func (c *idClock) connected(stated *clockCorrection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.date(stated).Sub(c.date(nil)).Abs() <= welcomeSlack {
+		c.everAgreed = true
+		c.forCallers.CompareAndSwap(c.firstWord, nil)
+	} else if !c.everAgreed && c.confirmedBy == nil && c.forCallers.CompareAndSwap(nil, stated) {
+		c.firstWord = stated
 	}
 }
 

@@ -96,3 +96,15 @@ func TestAWrongClockDoesNotDateTheFirstCartOfACell(t *testing.T) {
 		}
 	})
 }
+
+func TestNewRequestIDGoesByTheTimeThatTheClientHasHeard(t *testing.T) {
+	for _, off := range []time.Duration{-time.Hour, time.Hour} {
+		fleetStory(t, func(t *testing.T, f *fakeFleet) {
+			f.with("east", func(c *fleetCell) { c.statesTime = true })
+			table := f.table(Config{Now: func() time.Time { return time.Now().Add(off) }}, "east/1")
+			answeredBy(t, "east", 1)(table.Get(t.Context(), leftKey))
+			clock := table.router.ids.clock
+			want(t, "the error in the date", clock.date(clock.forCallers.Load()).Sub(kv.TimestampOf(time.Now())).Round(time.Minute), 0)
+		})
+	}
+}

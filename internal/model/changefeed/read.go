@@ -198,6 +198,8 @@ func (r *reader) search() error {
 		r.moveTo(beyond-1, kept)
 	case l.bornLast < r.segment.First:
 		r.searchLeftOf(l.position)
+	case found && !r.hasHad(beyond-1):
+		r.answer.verdict = historyLost
 	case found:
 		err = r.goBack(beyond - 1)
 		r.answer.dropped = new(r.after)
@@ -205,6 +207,14 @@ func (r *reader) search() error {
 		r.answer.verdict = trimmed
 	}
 	return err
+}
+
+// hasHad reports whether the consumer, whose last stamp the log lacks, has had the log's records before some number. That is so if a
+// failover cut the log short. But disks that are put back can also bring back records which the consumer's history never had, and
+// a range cannot tell which of the two has happened to it.
+func (r *reader) hasHad(number uint64) bool {
+	failedOver := max(r.epoch, r.rangeEpoch) > r.after.Epoch
+	return failedOver && (r.step != reading || r.current.position != r.afterIn || r.next > number)
 }
 
 // goBack moves to a record, or to the first before it that no longer covers the segment. Later stamps say

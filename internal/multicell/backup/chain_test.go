@@ -145,6 +145,19 @@ func TestABackupBuildsOnNoFileThatIsMissingOrDamaged(t *testing.T) {
 	}
 }
 
+func TestABackupBeginsAnewAfterADamagedManifest(t *testing.T) {
+	dir := Folder(t.TempDir())
+	for rows := range 5 {
+		if rows == 3 {
+			must(t, flipABit(filepath.Join(linkIn(dir, 1).String(), manifestFile)))
+		}
+		must(t, addTo(t.Context(), dir, fleetWithRows("shop", 1+rows)))
+	}
+	m, err := OpenMoment(t.Context(), dir, quiet)
+	must(t, err)
+	m.Close()
+}
+
 // Many small files stand for a few large ones.
 func TestTheNextBackupFindsDamageAnywhereInALargeOne(t *testing.T) {
 	dir, f, o, found := Folder(t.TempDir()), fleetWithRows("shop", 1), quiet, false

@@ -54,6 +54,9 @@ func Create(ctx context.Context, f Fleet, root Store, o Options) (*Manifest, err
 // fill writes all of a backup but its manifest, and checks that it could be restored.
 func fill(ctx context.Context, next *nextLink, m *Manifest, feeds *follower, o Options) error {
 	previous := next.previous()
+	if next.damage != nil && previous == nil {
+		o.Notice(fmt.Sprintf("This is a full backup, because the last one cannot be restored: %v.", next.damage))
+	}
 	if previous != nil {
 		m.Previous = &Link{Number: previous.number, ID: previous.ID}
 		err := next.earlier.checkRestorable(ctx, previous.Tables)

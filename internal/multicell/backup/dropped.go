@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/changefeed"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -57,6 +59,9 @@ func (c chain) doubter(table string) *Manifest {
 		doubts := false
 		exposed = slices.DeleteFunc(exposed, func(was File) bool {
 			lost, unconfirmed := c[i].fateOf(was)
+			if !storedTables(c[i].Tables)[table] { // It has been dropped, so only the others can show a failover.
+				lost, unconfirmed = c[i].showsLossSince(c[i-1]), false
+			}
 			doubts = doubts || lost && slices.ContainsFunc(c[1:i+1], func(m *Manifest) bool { return !m.continues(table) })
 			return lost || !unconfirmed
 		})
@@ -75,4 +80,48 @@ func (m *Manifest) fateOf(was File) (lost, unconfirmed bool) {
 		}
 	}
 	return lost, unconfirmed
+}
+
+func (m *Manifest) showsLossSince(earlier *Manifest) bool {
+	return slices.ContainsFunc(earlier.Files, func(was File) bool {
+		lost, _ := m.fateOf(was)
+		return lost
+	})
+}
+
+// hadLossAfter reports whether the backup is from after a loss that came later than what a notice goes back to.
+func (m *Manifest) hadLossAfter(table string, d *Dropped) bool {
+	return slices.ContainsFunc(m.Files, func(f File) bool {
+		return f.Table == table && f.First <= d.Last && d.First <= f.Last && f.LossEpoch > d.AfterEpoch
+	})
+}
+
+// confirms reports whether no failover could drop the writes that the backup has of some positions. Those of a70e083e do not say.
+func (m *Manifest) confirms(table string, first, last keyspace.Position) bool {
+	_, unconfirmed := m.fateOf(File{Table: table, First: first, Last: last})
+	return m.Fleet != "" && !unconfirmed
+}
+
+// confirms reports whether one of the backups has a change, and shows that no failover could drop it. If the fleet has lost it all
+// the same, disks were put back, and the backups may have its only copy.
+func (c chain) confirms(table string, change *changefeed.Change) bool {
+	p := keyspace.PositionOf(change.Key)
+	return slices.ContainsFunc(c, func(m *Manifest) bool { return change.Version <= m.Cut && m.confirms(table, p, p) })
+}
+
+// A lossNotice is a Dropped, with the place in a table's history of the backup that has it.
+type lossNotice struct {
+	*Dropped
+	link int
+}
+
+func (c chain) notices(table string) (all []lossNotice) {
+	for i, link := range c {
+		for _, file := range link.changeFiles(table) {
+			if file.Dropped != nil {
+				all = append(all, lossNotice{file.Dropped, i})
+			}
+		}
+	}
+	return all
 }

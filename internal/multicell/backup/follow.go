@@ -46,6 +46,9 @@ var errGap = errors.New("a feed has a gap")
 // errRowsUndone is a kind of gap.
 var errRowsUndone = errors.New("a failover has dropped writes that its last full copy holds")
 
+// errRevived is another. A failover to a copy from before an adoption brings back writes that the cursor has passed.
+var errRevived = fmt.Errorf("%w, because a failover has gone back to before an earlier loss", changefeed.ErrTooOld)
+
 // A follower reads the feeds for one backup. It outlasts the cuts that the backup gives up.
 type follower struct {
 	fleet    Fleet
@@ -245,6 +248,9 @@ func (r *partReader) add(changes []changefeed.Change) (passed bool) {
 func (r *partReader) noteDropped(ctx context.Context, d *Dropped) error {
 	if !r.feed.Continues || d.reaches(r.feed.InRows) {
 		return errRowsUndone
+	}
+	if r.previous.hadLossAfter(r.feed.Table, d) {
+		return errRevived
 	}
 	err := r.flush(ctx)
 	r.written = append(r.written, ChangeFile{Dropped: d})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -144,7 +145,8 @@ func (m *Moment) history(table string) (links chain, final int, _ error) {
 		end++
 	}
 	undoer, holds := m.chain[m.final:].doubter(table), "may hold"
-	if end < len(m.chain) && slices.Contains(m.chain[end].Undone, table) {
+	confirms := func(link *Manifest) bool { return link.confirms(table, 0, math.MaxUint64) }
+	if end < len(m.chain) && slices.Contains(m.chain[end].Undone, table) && !slices.ContainsFunc(m.chain[first:end], confirms) {
 		undoer, holds = m.chain[end], "holds"
 	}
 	if undoer != nil {
@@ -167,10 +169,15 @@ func (m *Moment) add(ctx context.Context, table string) error {
 		m.laterNotices += later
 	}
 	for i, link := range links[:final+1] {
+		isLost := func(c *changefeed.Change) bool {
+			return slices.ContainsFunc(notices, func(n lossNotice) bool {
+				return n.covers(keyspace.PositionOf(c.Key), c) && (n.link <= final || !links[i:n.link].confirms(table, c))
+			})
+		}
 		for _, file := range link.changeFiles(table) {
 			if file.Dropped != nil {
 				notices = notices[1:]
-			} else if err := m.applyFile(ctx, link, table, file, notices); err != nil {
+			} else if err := m.applyFile(ctx, link, table, file, isLost); err != nil {
 				return err
 			}
 		}
@@ -183,22 +190,9 @@ func (m *Moment) add(ctx context.Context, table string) error {
 	return nil
 }
 
-func (c chain) notices(table string) (all []*Dropped) {
-	for _, link := range c {
-		for _, file := range link.changeFiles(table) {
-			if file.Dropped != nil {
-				all = append(all, file.Dropped)
-			}
-		}
-	}
-	return all
-}
-
-func (m *Moment) applyFile(ctx context.Context, link *Manifest, table string, file ChangeFile, laterNotices []*Dropped) error {
+func (m *Moment) applyFile(ctx context.Context, link *Manifest, table string, file ChangeFile, isLost func(*changefeed.Change) bool) error {
 	changes, err := file.read(ctx, link.store)
-	changes = slices.DeleteFunc(changes, func(c changefeed.Change) bool {
-		return c.Version > m.through || slices.ContainsFunc(laterNotices, func(d *Dropped) bool { return d.covers(keyspace.PositionOf(c.Key), &c) })
-	})
+	changes = slices.DeleteFunc(changes, func(c changefeed.Change) bool { return c.Version > m.through || isLost(&c) })
 	if err == nil && len(changes) > 0 && m.overlay == nil {
 		m.overlay, err = newOverlay(vfs.Default)
 	}

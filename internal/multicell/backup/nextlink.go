@@ -20,6 +20,7 @@ const failedFile = "failed"
 type nextLink struct {
 	root    Store
 	earlier chain // What it adds to.
+	damage  error // Why it adds to none, if the manifests cannot be read.
 	number  int
 }
 
@@ -61,7 +62,9 @@ func errAnotherBegan(root Store) error {
 }
 
 func (n *nextLink) findEarlier(ctx context.Context, fleet string) (err error) {
-	if n.earlier, err = loadChain(ctx, n.root); err != nil && !errors.Is(err, errNoLink) {
+	if n.earlier, err = loadChain(ctx, n.root); hasCode(err, CodeDamaged) {
+		n.damage = err
+	} else if err != nil && !errors.Is(err, errNoLink) {
 		return err
 	}
 	if slices.ContainsFunc(n.earlier, func(m *Manifest) bool { return m.Fleet != fleet && m.Fleet != "" && fleet != "" }) {

@@ -23,7 +23,7 @@ const (
 	maxForwarders = 320
 	forwarderIdle = time.Minute
 
-	reservedForwarders = 64 // Of those, for tokens that are no task's.
+	reservedForwarders = 64 // Of those, for tokens that are no task's, and calls that cannot wait long on a feed.
 )
 
 // forwarders are the Go clients behind the listeners that speak other protocols. Each
@@ -64,7 +64,7 @@ func (g *forwarders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		gateway.Refuse(w, r, connect.CodeAborted, errNoCellTime.Code, errNoCellTime.Message+"; nothing was changed")
 		return
 	}
-	f, err := g.acquire(bearer(r))
+	f, err := g.acquire(bearer(r), strings.HasPrefix(r.URL.Path, gateway.FeedPath))
 	if err != nil {
 		gateway.Refuse(w, r, connect.CodeAborted, kv.Overloaded.String(), err.Error())
 		return
@@ -75,7 +75,7 @@ func (g *forwarders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // clientFor returns the client for a token that has been checked.
 func (g *forwarders) clientFor(token string) (c *client.Client, release func(), err error) {
-	f, err := g.acquire(token)
+	f, err := g.acquire(token, false)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -91,11 +91,11 @@ func (g *forwarders) closeClient(token string) {
 	}
 }
 
-func (g *forwarders) acquire(token string) (f *forwarder, err error) {
+func (g *forwarders) acquire(token string, forFeed bool) (f *forwarder, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if f = g.byToken[token]; f == nil {
-		if f, err = g.open(token); err != nil {
+		if f, err = g.open(token, forFeed); err != nil {
 			return nil, err
 		}
 	}
@@ -112,10 +112,12 @@ func (g *forwarders) release(f *forwarder) {
 	}
 }
 
-func (g *forwarders) open(token string) (*forwarder, error) {
+func (g *forwarders) open(token string, forFeed bool) (*forwarder, error) {
 	limit, room := maxForwarders, g.room
 	if fence.IsToken(token) {
 		limit, room = maxForwarders-reservedForwarders, g.taskRoom
+	} else if forFeed {
+		limit -= reservedForwarders
 	}
 	if len(g.byToken) >= limit && !g.dropStalest() {
 		return nil, errors.New("this node is forwarding for too many tokens (overloaded); nothing was changed")

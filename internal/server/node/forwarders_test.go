@@ -23,22 +23,35 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 		}
 		var busy []*forwarder
 		for i := range maxForwarders {
-			f, _ := g.acquire(fmt.Sprint(i))
+			f, _ := g.acquire(fmt.Sprint(i), false)
 			busy = append(busy, f)
 		}
 		time.Sleep(2 * forwarderIdle)
-		if _, err := g.acquire("late"); err == nil {
+		if _, err := g.acquire("late", false); err == nil {
 			t.Fatal("a forwarder was closed in mid call, or there are too many")
 		}
 		g.release(busy[7])
 		time.Sleep(time.Second)
 		g.release(busy[8])
-		if _, err := g.acquire("late"); err != nil || kept("7") || !kept("8") {
+		if _, err := g.acquire("late", false); err != nil || kept("7") || !kept("8") {
 			t.Fatalf("the stalest did not make room: %v", err)
 		}
 		time.Sleep(forwarderIdle)
 		if synctest.Wait(); kept("8") {
 			t.Error("an idle forwarder is kept")
+		}
+	})
+}
+
+func TestReadersOfFeedsLeaveRoomForOtherTokens(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20, new(stats.Meter))
+		defer g.close()
+		for i := range maxForwarders {
+			_, _ = g.acquire(fmt.Sprint(i), true) // Some are refused.
+		}
+		if _, _, err := g.clientFor("checkout"); err != nil {
+			t.Error(err)
 		}
 	})
 }
