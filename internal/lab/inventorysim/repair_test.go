@@ -237,3 +237,24 @@ func TestARepairThatWasOvertakenMakesNoUnits(t *testing.T) {
 		st.requireCode(inventory.SoldOut, st.buy(west, mugs(1)))
 	})
 }
+
+// A readerDriver's token may only read.
+type readerDriver struct{ driver }
+
+func (d readerDriver) Each(n int, f func(inventory.Driver, int)) {
+	d.driver.Each(n, func(branch inventory.Driver, i int) { f(readerDriver{branch.(driver)}, i) })
+}
+
+func (d readerDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
+	if cmd.Writes() {
+		return kv.Result{Code: kv.Forbidden}
+	}
+	return d.driver.Exec(table, cmd)
+}
+
+func TestARepairByAReaderIsRefused(t *testing.T) {
+	tell(t, twoCells, func(st story) {
+		st.stock("mug", 10)
+		st.requireCode(inventory.Rejected, errorIn(st.inv.Repair(readerDriver{st.driver()}, st.driver().list, false)))
+	})
+}

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -29,13 +30,15 @@ type repair struct {
 	mark       []byte
 	shards     []Shard
 	lossEpochs []int64 // Of each shard, when the repair closed it.
+
+	mayHaveClosed *atomic.Bool // Some write of its mark was not forbidden.
 }
 
 func (inv *Inventory) newRepair(d Driver, claim Claim) *repair {
 	c := inv.begin(d)
 	c.patience = repairPatience
 	shards := c.layout.Shards()
-	return &repair{c, claim, decimal(firstRepairMark + int64(d.Wall())), shards, make([]int64, len(shards))}
+	return &repair{c, claim, decimal(firstRepairMark + int64(d.Wall())), shards, make([]int64, len(shards)), new(atomic.Bool)}
 }
 
 // A lossRule says, from a shard's row `open`, whether to give up the carts that a failover has dropped.
@@ -93,7 +96,9 @@ func (r *repair) checkAndRun(list Lister, rule lossRule) (Report, error) {
 		return Report{}, err
 	}
 	report, err := r.run(list, rule)
-	if err != nil {
+	if e, failed := errors.AsType[*Error](err); failed && e.Cause == kv.Forbidden && !r.mayHaveClosed.Load() {
+		return report, err
+	} else if err != nil {
 		return report, failf(Unknown, "the repair did not finish, and carts may be refused until it is run again: %v", err)
 	}
 	return report, nil
@@ -189,6 +194,9 @@ func (r *repair) closeShards(acceptLoss lossRule) error {
 		// Only the range knows its loss epoch, so this tries each in turn.
 		for ; ; epoch-- {
 			result, err := c.exec(Carts, c.protected(slices.Concat(guards, shard.setToLossEpoch(rowSettled, epoch), marks)...))
+			if result.Code != kv.Forbidden {
+				r.mayHaveClosed.Store(true)
+			}
 			if result.Code != kv.ConditionFailed || result.FailedOp < len(guards) || epoch == 0 {
 				r.lossEpochs[i] = epoch
 				return mustHold(result, err)

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -26,6 +27,8 @@ type File struct {
 	path    string   // Where the draft is to go. It is empty if there is no draft.
 	old     *os.File // The file that is there, if there is one.
 	inPlace bool     // No new file could pass for the old one, so the draft must be copied into that.
+
+	isOnlyCopy bool // That copying has failed half way.
 }
 
 // Create changes no file that exists. If there is none, the new one has a mode, less the umask.
@@ -142,11 +145,11 @@ func (f *File) Commit() error {
 	if f.path == "" {
 		return nil
 	}
-	if f.inPlace {
-		return f.copyIntoOld()
-	}
 	if err := f.Sync(); err != nil {
 		return err
+	}
+	if f.inPlace {
+		return f.copyIntoOld()
 	}
 	err := os.Rename(f.Name(), f.path)
 	if err != nil && f.old != nil { // It may be a mount point, as a container's files often are.
@@ -154,18 +157,23 @@ func (f *File) Commit() error {
 	} else if err != nil {
 		return err
 	}
-	if folder, err := os.Open(filepath.Dir(f.path)); err == nil { // One that cannot be read cannot be synced.
+	return syncFolderOf(f.path)
+}
+
+func syncFolderOf(path string) error {
+	if folder, err := os.Open(filepath.Dir(path)); err == nil { // One that cannot be read cannot be synced.
 		defer folder.Close()
 		return folder.Sync()
 	}
 	return nil
 }
 
-// copyIntoOld first writes the part that makes the file longer, so that a full disk leaves it as it was.
+// copyIntoOld first writes the part that makes the file longer, so that a full disk leaves it as it was. No file can be
+// overwritten atomically, so the draft is durable by then, and outlives a crash or a failure.
 func (f *File) copyIntoOld() error {
 	size, err := f.Seek(0, io.SeekEnd)
 	oldSize, oldErr := f.old.Seek(0, io.SeekEnd)
-	if err = cmp.Or(err, oldErr); err != nil {
+	if err = cmp.Or(err, oldErr, syncFolderOf(f.Name())); err != nil {
 		return err
 	}
 	copyPart := func(from, to int64) error {
@@ -176,15 +184,19 @@ func (f *File) copyIntoOld() error {
 	if err := copyPart(shared, size); err != nil {
 		return errors.Join(err, f.old.Truncate(oldSize))
 	}
-	if err := f.old.Truncate(size); err != nil {
-		return err
+	if err = f.old.Truncate(size); err == nil {
+		err = copyPart(0, shared)
 	}
-	return copyPart(0, shared)
+	if err != nil {
+		f.isOnlyCopy = true
+		return fmt.Errorf("%w; %s may be spoiled, and all its new contents are in %s", err, f.path, f.Name())
+	}
+	return nil
 }
 
 // Close discards the new contents, unless they have been committed or have gone down a pipe.
 func (f *File) Close() {
-	if f.File != nil && f.path != "" {
+	if f.File != nil && f.path != "" && !f.isOnlyCopy {
 		os.Remove(f.Name()) // It is gone already if it has been renamed.
 	}
 	f.File.Close()
