@@ -1,0 +1,68 @@
+package admission
+
+import "time"
+
+const (
+	// lateFor is how long rounds must outlast the horizon, to show that they do so whatever the node does.
+	lateFor = 500 * time.Millisecond
+
+	// While a node stays full, or its rounds are shorter, it forgets about two thirds of a lateness's floor in this time.
+	floorMemory = 5 * time.Second
+)
+
+// A lateness finds that the rounds on a saturated machine are slow for another reason than the node's work.
+//
+// Rounds that outlast the horizon shrink the window in each turn. If they get no shorter for that, the window would
+// shrink to nothing. See journal/bugs/9403-a-slow-follower-on-a-machine-that-others-fill.md.
+type lateness struct {
+	floor time.Duration // The mean round that less work did not shorten.
+
+	// These describe the stretch since rounds began to outlast the horizon, or were last judged.
+	began      time.Duration // Zero if there is none.
+	roundThen  time.Duration
+	rateThen   Cost
+	busy       time.Duration // The event loop's time.
+	rounds     int           // That lie wholly within it,
+	roundsTook time.Duration // and their sum.
+}
+
+func (l *lateness) note(now, took time.Duration) {
+	if now-took >= l.began {
+		l.rounds++
+		l.roundsTook += took
+	}
+}
+
+// rest takes the place of review while the machine is not saturated.
+func (l *lateness) rest(w *window, elapsed time.Duration) {
+	l.fade(w, elapsed)
+	l.began = 0
+}
+
+func (l *lateness) fade(w *window, elapsed time.Duration) {
+	if w.full || w.round < l.floor {
+		l.floor -= l.floor * min(elapsed, reviewEvery) / floorMemory
+	}
+}
+
+func (l *lateness) review(w *window, elapsed time.Duration) {
+	l.fade(w, elapsed)
+	switch mean := l.roundsTook / time.Duration(max(l.rounds, 1)); {
+	case w.round <= w.horizon*3/4:
+		l.began = 0
+		return
+	case l.began == 0:
+	case w.now-l.began < max(lateFor, 2*w.round):
+		return
+	case mean > l.roundThen*3/4 && l.isStarved(w):
+		l.floor = min(mean, openHorizon)
+	}
+	*l = lateness{floor: l.floor, began: w.now, roundThen: w.round, rateThen: w.rate}
+}
+
+// isStarved reports whether the window is shrinking, or has shrunk so far that the node does next to nothing. An idle loop
+// may also be waiting for a follower that is full, so that counts only until the floor has been raised.
+func (l *lateness) isStarved(w *window) bool {
+	isIdle := w.full && l.busy < (w.now-l.began)/4 && l.floor < w.round/4
+	return isIdle || w.rate < l.rateThen*3/4 || w.size() <= 2*minBatch
+}
