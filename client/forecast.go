@@ -34,14 +34,16 @@ func clears(calls, perSecond int64, within time.Duration) bool {
 // measured only between two signs of life, because a stall says nothing about the pace that will follow it.
 type forecast struct {
 	// Callers read these fields without a lock.
-	behindSince atomic.Int64 // As the time since router.created. Zero unless they are behind, and have a pace.
-	perSecond   atomic.Int64
-	overflowed  atomic.Bool  // A call has been refused since the pace was last measured.
-	fullFor     atomic.Int64 // For how long that has been so at every measurement, as a time.Duration.
+	behindSince   atomic.Int64 // As the time since router.created. Zero unless they are behind, and have a pace.
+	perSecond     atomic.Int64
+	meanPerSecond atomic.Int64
+	overflowed    atomic.Bool  // A call has been refused since the pace was last measured.
+	fullFor       atomic.Int64 // For how long that has been so at every measurement, as a time.Duration.
 
 	// The queue's lock guards these fields.
 	began, measuredAt, heardAt time.Time // All are zero unless the calls are behind.
 	answers                    int       // Since measuredAt.
+	mean                       float64   // Of the paces since began, or of about the last bulkPaceMemory.
 }
 
 func (f *forecast) isBehind() bool { return !f.began.IsZero() }
@@ -62,6 +64,7 @@ func (f *forecast) observe(answers int, now time.Time) {
 func (f *forecast) caughtUp() {
 	if f.isBehind() {
 		f.began, f.measuredAt, f.heardAt, f.answers = time.Time{}, time.Time{}, time.Time{}, 0
+		f.mean = 0
 		f.behindSince.Store(0)
 		f.perSecond.Store(0)
 		f.overflowed.Store(false)
@@ -73,6 +76,7 @@ func (f *forecast) caughtUp() {
 func (f *forecast) publish(memory int64, created time.Time) {
 	if took := f.heardAt.Sub(f.measuredAt); took >= paceInterval {
 		f.perSecond.Store(nextPace(f.perSecond.Load(), f.answers, took, memory))
+		f.noteMean(took)
 		f.behindSince.Store(max(int64(f.began.Sub(created)), 1))
 		f.measuredAt, f.answers = f.heardAt, 0
 		if f.overflowed.Swap(false) {
@@ -83,11 +87,26 @@ func (f *forecast) publish(memory int64, created time.Time) {
 	}
 }
 
+func (f *forecast) noteMean(took time.Duration) {
+	weight := min(took.Seconds()/min(f.heardAt.Sub(f.began), bulkPaceMemory*paceInterval).Seconds(), 1)
+	f.mean += weight * (float64(f.answers)/took.Seconds() - f.mean)
+	f.meanPerSecond.Store(int64(f.mean))
+}
+
 // exceeds reports whether the calls have been behind for longer than evidence, and so many of them will not clear within
 // some time. A call must then be refused. now is measured from router.created. It does not need the lock.
 func (f *forecast) exceeds(ahead int64, within, evidence, now time.Duration) bool {
+	return f.exceedsAt(f.perSecond.Load(), ahead, within, evidence, now)
+}
+
+// exceedsOnAverage is exceeds at the mean pace, which is what a long wait depends on.
+func (f *forecast) exceedsOnAverage(ahead int64, within, evidence, now time.Duration) bool {
+	return f.exceedsAt(f.meanPerSecond.Load(), ahead, within, evidence, now)
+}
+
+func (f *forecast) exceedsAt(perSecond, ahead int64, within, evidence, now time.Duration) bool {
 	since := time.Duration(f.behindSince.Load())
-	if since == 0 || now-since < evidence || clears(ahead, f.perSecond.Load(), within) {
+	if since == 0 || now-since < evidence || clears(ahead, perSecond, within) {
 		return false
 	}
 	f.overflow()

@@ -22,6 +22,9 @@ type line struct {
 	depths           [tagBuckets]atomic.Int32
 
 	forecast forecast
+
+	// The neighbors of a hot key pass its calls, and their pace says nothing of its own. Only the bulk line has this.
+	hotForecast forecast
 }
 
 // join adds a call that is in no list. One that has been sent before has had its wait, and goes first in its bucket.
@@ -59,6 +62,24 @@ func (l *line) next(mayGo func(bucket uint8) bool) *call {
 	return nil
 }
 
+// oldest returns the call that has the earliest deadline among those that lead their buckets and may go, or nil.
+func (l *line) oldest(mayGo func(bucket uint8) bool) (oldest *call) {
+	for _, b := range l.turns {
+		if c := l.buckets[b].front; c != nil && (oldest == nil || c.deadline.Before(oldest.deadline)) && mayGo(b) {
+			oldest = c
+		}
+	}
+	return oldest
+}
+
+// hotDepth returns how many calls wait in a position's bucket, if that is over a quarter of the line, and otherwise zero.
+func (l *line) hotDepth(position keyspace.Position) int64 {
+	if depth := l.depths[bucketOf(position)].Load(); depth > l.len.Load()/4 {
+		return int64(depth)
+	}
+	return 0
+}
+
 func (l *line) endTurn() {
 	b := l.turns[0]
 	if l.turns, l.hasTurn[b] = l.turns[1:], l.buckets[b].len > 0; l.hasTurn[b] {
@@ -66,7 +87,7 @@ func (l *line) endTurn() {
 	}
 }
 
-// ahead returns at most how many of the calls in line would go before a new one.
+// ahead returns about how many of the calls in line would go before a new one.
 func (l *line) ahead(position keyspace.Position) int64 {
 	return min(int64(l.len.Load()), int64(l.depths[bucketOf(position)].Load()+1)*int64(l.busyBuckets.Load()))
 }

@@ -29,7 +29,7 @@ const (
 	interactiveTimeout = 2 * time.Second
 
 	// A bulk load of fewer than smallBulkLoad calls is waiting for its answers, so its line will not grow. It is refused only
-	// once the line has been behind for as long as a call may take, and the call would need all of that time.
+	// if the line stays full; see staysFull.
 	smallBulkLoad = 10_000
 
 	// A line that stays full serves no more calls for being long. So the wait that it allows an interactive call shrinks by
@@ -63,7 +63,7 @@ type admission struct {
 func (q *rangeQueue) refusal(position keyspace.Position, writes bool, left time.Duration, now time.Time) *reason {
 	a, r := &q.admission, q.router
 	w, interactive, age := a.window.Load(), left <= interactiveTimeout, now.Sub(r.created)
-	if w.holds(writes) && w.isTooLong(w.ahead(w.lineFor(interactive), position, now)+a.ahead.Load(), left, age) {
+	if w.holds(writes) && w.isTooLong(position, w.ahead(w.lineFor(interactive), position, now)+a.ahead.Load(), left, age) {
 		return &reasonOverloaded
 	}
 	if q.kind.finishes() {
@@ -82,15 +82,25 @@ func (q *rangeQueue) refusal(position keyspace.Position, writes bool, left time.
 }
 
 // isTooLong reports whether so many calls in line would keep a new one from a place for too long.
-func (w *window) isTooLong(ahead int64, left, age time.Duration) bool {
+func (w *window) isTooLong(position keyspace.Position, ahead int64, left, age time.Duration) bool {
 	f := &w.lineFor(left <= interactiveTimeout).forecast
 	within, evidence := (left-time.Duration(w.attemptTime.Load()))/2, left/forecastReach
 	if left <= interactiveTimeout {
 		within = max(within-time.Duration(f.fullFor.Load())/2, min(within, shortWait))
+	} else if ahead >= minLimit && w.bulk.staysFull(position, ahead, left, age) {
+		return true
 	} else if ahead < smallBulkLoad {
-		within, evidence = left, left
+		return false
 	}
 	return ahead >= minLimit && f.exceeds(ahead, within, evidence, age)
+}
+
+// staysFull reports whether a bulk line has been behind for as long as a call may take, and a new one would need nearly all
+// of that time. It is better refused now than when that is over.
+func (l *line) staysFull(position keyspace.Position, ahead int64, left, age time.Duration) bool {
+	within := left * 4 / 5
+	depth := l.hotDepth(position)
+	return l.forecast.exceedsOnAverage(ahead, within, left, age) || depth >= minLimit && l.hotForecast.exceedsOnAverage(depth, within, left, age)
 }
 
 // trimLine refuses the interactive calls that joined their line before its pace was known, and that would only wait
@@ -159,6 +169,9 @@ func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
 	case w != nil:
 		w.answered(c, q.inFlight.len, now)
 		w.lineFor(c.interactive).forecast.observe(1, now)
+		if !c.interactive && w.bulk.hotDepth(c.position) >= minLimit {
+			w.bulk.hotForecast.observe(1, now)
+		}
 	case now.Sub(c.started) > q.usualWait()+lateAfter:
 		a.late.observe(1, now)
 	default:
@@ -238,4 +251,9 @@ func (q *rangeQueue) publishLoad(now time.Time) {
 	}
 	w.interactive.forecast.publish(interactivePaceMemory, created)
 	w.bulk.forecast.publish(bulkPaceMemory, created)
+	if hot := &w.bulk.hotForecast; now.Sub(hot.heardAt) > windowMemory {
+		hot.caughtUp()
+	} else {
+		hot.publish(bulkPaceMemory, created)
+	}
 }

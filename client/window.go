@@ -48,7 +48,8 @@ const (
 type window struct {
 	// A line of bulk calls can be longer than an interactive call could wait, so each kind has its own.
 	interactive, bulk line
-	turn              int // How many places the lines have been given.
+	turn              int  // How many places the lines have been given.
+	oldestIsNext      bool // See nextOf.
 	trimmedAt         time.Time
 
 	limit        float64
@@ -122,16 +123,31 @@ func (w *window) next(inFlight int) *call {
 	rested := float64(inFlight+1)+w.resting <= w.limit
 	mayGo := func(bucket uint8) bool { return rested || !w.wasRefused(bucket, w.restedAt) }
 	bulkFirst := w.turn%bulkTurn == 0
-	if c := w.lineFor(!bulkFirst).next(mayGo); c != nil {
+	if c := w.nextOf(w.lineFor(!bulkFirst), mayGo); c != nil {
 		return c
 	}
-	return w.lineFor(bulkFirst).next(mayGo)
+	return w.nextOf(w.lineFor(bulkFirst), mayGo)
+}
+
+// nextOf gives every second place of the bulk line to its oldest call. A bulk load starts a call as each ends, so with
+// equal turns alone its calls would pile up in its commonest tags, and wait there for longer than they may.
+func (w *window) nextOf(l *line, mayGo func(bucket uint8) bool) *call {
+	if l == &w.bulk && w.oldestIsNext {
+		return l.oldest(mayGo)
+	}
+	return l.next(mayGo)
 }
 
 // give records that the call which next returned is being sent.
 func (w *window) give(c *call) {
 	w.turn++
-	c.list.line.endTurn()
+	l := c.list.line
+	if l != &w.bulk || !w.oldestIsNext {
+		l.endTurn()
+	}
+	if l == &w.bulk {
+		w.oldestIsNext = !w.oldestIsNext
+	}
 }
 
 // refused records that the leader refused an attempt.
