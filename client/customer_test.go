@@ -137,6 +137,8 @@ func TestANameThatFitsAnothersCartIDCannotUseTheCart(t *testing.T) {
 		refused(eve.Hold(ctx, id, mug, time.Hour))
 		refused(eve.Place(ctx, id, mug, nil, nil))
 		refused(eve.Cancel(ctx, id, nil))
+		refused(eve.Return(ctx, id, client.Return{RequestID: "mine", Lines: mug}))
+		refused(eve.Update(ctx, id, client.Update{Order: []byte("my address")}))
 		for customer, want := range map[client.Customer]int{ann: 1, eve: 0} {
 			if page, err := customer.ListCarts(ctx, client.CartFilter{}, "", 10); err != nil || len(page.Carts) != want {
 				t.Errorf("a listing has %d carts, and not %d; error %v", len(page.Carts), want, err)

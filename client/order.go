@@ -17,14 +17,7 @@ type Return struct {
 // Return takes back part of an order, however old, once for each request ID. The order stays placed, and a later cancel frees
 // only the rest. It takes [WaitRemote], and waits anyway when [Inventory.Cancel] would.
 func (inv *Inventory) Return(ctx context.Context, id string, r Return, opts ...Option) (Cart, error) {
-	wait, err := onlyOption(opts, optionWaitRemote, "Return takes only the option WaitRemote")
-	if err != nil {
-		return Cart{}, err
-	}
-	asked := inventory.Return{RequestID: r.RequestID, Lines: plainLines(r.Lines), NoRestock: r.NoRestock}
-	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Return(d, id, asked, wait == WaitRemote())
-	})
+	return inv.CustomerOrShop(nil).Return(ctx, id, r, opts...)
 }
 
 // An Update is a change of an order that moves no units.
@@ -39,6 +32,29 @@ type Update struct {
 
 // Update changes an order, however old. It takes [WaitRemote], and waits anyway when [Inventory.Cancel] would.
 func (inv *Inventory) Update(ctx context.Context, id string, u Update, opts ...Option) (Cart, error) {
+	return inv.CustomerOrShop(nil).Update(ctx, id, u, opts...)
+}
+
+// Return is [Inventory.Return] for an order of the customer's.
+func (c Customer) Return(ctx context.Context, id string, r Return, opts ...Option) (Cart, error) {
+	if err := c.checkOwns(id); err != nil {
+		return Cart{}, err
+	}
+	wait, err := onlyOption(opts, optionWaitRemote, "Return takes only the option WaitRemote")
+	if err != nil {
+		return Cart{}, err
+	}
+	asked := inventory.Return{RequestID: r.RequestID, Lines: plainLines(r.Lines), NoRestock: r.NoRestock}
+	return c.inventory.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
+		return d.state.protocol.ForCustomer(c.name).Return(d, id, asked, wait == WaitRemote())
+	})
+}
+
+// Update is [Inventory.Update] for an order of the customer's.
+func (c Customer) Update(ctx context.Context, id string, u Update, opts ...Option) (Cart, error) {
+	if err := c.checkOwns(id); err != nil {
+		return Cart{}, err
+	}
 	wait, err := onlyOption(opts, optionWaitRemote, "Update takes only the option WaitRemote")
 	if err != nil {
 		return Cart{}, err
@@ -50,23 +66,7 @@ func (inv *Inventory) Update(ctx context.Context, id string, u Update, opts ...O
 	if u.IfVersion != nil {
 		asked.IfVersion = new(kv.Version(*u.IfVersion))
 	}
-	return inv.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
-		return d.state.protocol.Update(d, id, asked, wait == WaitRemote())
+	return c.inventory.onCart(ctx, id, func(d *inventoryDriver, id inventory.CartID) (inventory.Cart, error) {
+		return d.state.protocol.ForCustomer(c.name).Update(d, id, asked, wait == WaitRemote())
 	})
-}
-
-// Return is [Inventory.Return] for an order of the customer's.
-func (c Customer) Return(ctx context.Context, id string, r Return, opts ...Option) (Cart, error) {
-	if err := c.checkOwns(id); err != nil {
-		return Cart{}, err
-	}
-	return c.inventory.Return(ctx, id, r, opts...)
-}
-
-// Update is [Inventory.Update] for an order of the customer's.
-func (c Customer) Update(ctx context.Context, id string, u Update, opts ...Option) (Cart, error) {
-	if err := c.checkOwns(id); err != nil {
-		return Cart{}, err
-	}
-	return c.inventory.Update(ctx, id, u, opts...)
 }

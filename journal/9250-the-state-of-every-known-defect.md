@@ -13,11 +13,11 @@ The rows were read against the code and the journal. No proof was tried by exper
 | known-4 | Every copy goes back, with no mark | **Proof** |
 | review-935 | A majority that was given up serves | **Proof** |
 | known-5 | An unverified keeper lets units be sold twice | **Fixed,** [8502](bugs/8502-an-old-keeper-let-stock-be-sold-twice.md). `TestEveryReaderAgreesOnWhatAFailoverLeft` |
-| known-6 | A cancel that did not wait is dropped by `--accept-loss` | **Proof,** below |
-| known-7 | A failover keeps an order and drops its stock's change, in another tag | **Proof,** below |
+| known-6 | A cancel that did not wait is dropped by `--accept-loss` | **Proof** |
+| known-7 | A failover keeps an order and drops its stock's change, in another tag | **Open.** It needs another design, which nobody has tried: [9106](9106-what-no-failover-or-salvage-can-know.md). Inventories are the way round it. |
 | known-8 | A vouch for a log that is damaged at its end; a snapshot of memory | **Proof** for both, the first below |
-| known-9 | A salvage after an overflow lacks overwritten values | **Proof,** below. The list says that it is partial. |
-| known-10 | Later disks erase writes | **Fixed** once the restore is noticed, [8503](bugs/8503-later-disks-erased-a-write.md). `TestStoryARestoredCellClosesTheSpansThatLackNothing`. Before that it is known-4. |
+| known-9 | A salvage after an overflow lacks overwritten values | **Proof.** The list says that it is partial. |
+| known-10 | Later disks erase writes | **Fixed** once the restore is noticed, [8503](bugs/8503-later-disks-erased-a-write.md). `TestStoryARestoredCellClosesTheSpansThatLackNothing`. Before that, a **failed attempt** and a proof, [9104](bugs/9104-corners-that-earlier-fixes-left.md), marked as shown-19. |
 | known-11 | A dropped table's last writes are in no backup | **Open,** and needs a feature: the drop would have to keep the feed, where it promises to free the space. Such a moment is refused, and never answered wrongly. |
 | known-12 | A crash spoils an export that is copied in place | **Fixed** as far as a file system allows, [9251](bugs/9251-two-small-known-defects.md) |
 
@@ -25,14 +25,14 @@ The rows were read against the code and the journal. No proof was tried by exper
 
 | Id | What | State |
 | --- | --- | --- |
-| salvage-7100, salvage-7101 | The salvage of an unfinished copy | See [7100](bugs/7100-the-salvage-of-an-unfinished-copy.md), and the known issues if they still list it. |
+| salvage-7100, salvage-7101 | The salvage of an unfinished copy | **Fixed,** [9100](bugs/9100-an-unfinished-copy-keeps-a-delete-log.md), which names the tests |
 | records-19 | A task runs twice after both copies of its job are restored | **Proof** |
 | known-13 | A task outlives its lease on a frozen machine | **Proof:** it is known-14 for tasks. The store refuses its writes. |
 | known-14 | Frozen machines serve on dead leases | **Proof** |
 | known-15 | A Redis library repeats an `INCR` | **Proof,** [5748](5748-suspected-losses-that-were-run.md): the bytes are those of a client that means both. |
 | known-16 | A resumed restore brings back deleted keys | **Fixed,** [9200](9200-no-deletes-while-a-restore-loads.md). `TestNoRunOfARestoreBringsBackADeletedKey` |
 | known-17 | A salvage beside a new home on old disks | **Fixed,** [8504](bugs/8504-a-sure-salvage-beside-a-restored-home.md). `TestASalvageIsSureOnlyIfTheNewHomeShowsThatItHasNotGoneBack` |
-| known-18 | An `uncertain` salvage lists kept writes | **Failed attempt,** [5747](bugs/5747-tombstones-in-the-new-home.md). A key that the home has since overwritten cannot show which earlier write it had. The list claims no more. |
+| known-18 | An `uncertain` salvage lists kept writes | **Proof,** and a failed attempt, [5747](bugs/5747-tombstones-in-the-new-home.md) |
 | known-19 | Two clients' writes are reordered within their clocks' error | **Proof,** below |
 | known-20 | Remote reads go backward | **Proof** |
 | known-21 | A cell that starts ahead spoils ids and holds | **Fixed,** [9208](bugs/9208-a-wrong-clock-dated-carts.md). `TestACartIsNotDatedByANodesOwnClock` |
@@ -76,6 +76,12 @@ Each of these shows two runs that look the same to some party, and a promise tha
 | known-49 | **Yes** for a cut, and for a start at which nobody answers, which looks like one. A clock that is behind adds only tokens that have expired by a time which that node cannot know. |
 | known-13 and known-52 ([9305](9305-what-is-left-of-the-known-defects-of-jobs.md)) | **Yes** for a frozen machine. For a node without root it shows that no fix works on every system, and not that none works on most. |
 | known-27, DNS (the same) | **Only in part.** No answer can be current, but that does not make 3 s the least. |
+| known-6 ([9106](9106-what-no-failover-or-salvage-can-know.md)) | **Yes.** Only the lost cell had the cancel, and a plain inventory must cancel while its standby is down. |
+| known-7 (the same) | **It is no proof,** and says so. |
+| known-9 (the same) | **Yes,** beyond the disk's size. Below that it is a choice of the backlog's limit. |
+| known-18 (the same) | **Yes,** for a key that the home has since overwritten, unless every version is kept. |
+| shown-19's corner ([9104](bugs/9104-corners-that-earlier-fixes-left.md)) | **Yes.** With the directory down and no standby, nobody who answers has stored anything since the copy. |
+| api-1's corner (the same) | **Yes** for the feed's contents. To end those cursors is possible, so to keep them is a choice. |
 | records-6 ([5362](5362-a-power-cut-that-one-voter-does-not-survive.md)) | **Yes,** without a standing word. |
 | records-12 ([6341](6341-a-standing-word.md)) | **Only without a standing word.** The word denies the restore that the proof needs, and that case is now fixed: `TestStoryAStandingWordOpensAHomeThatRestartedWhileItsStandbyIsDown`. |
 | known-35 ([6030](6030-a-standby-that-may-have-gone-back.md)) | **Only without a standing word,** for the same reason. Under one, a cold standby is known not to be old, and the failover could go ahead. **Open.** |
@@ -87,9 +93,6 @@ Each of these shows two runs that look the same to some party, and a promise tha
 
 Nobody else has read these yet.
 
-- **known-6.** A write that does not wait is acknowledged while only one cell has it. If that cell never returns, nothing has the write. `--accept-loss` says that it will not.
-- **known-7.** Two tags can have homes in two cells. To keep the stock's change whenever the order is kept, the order's acknowledgment would have to wait for another cell's standby, which is `--wait-remote`.
 - **known-8, a log's end.** A last batch that fails its checksum was either torn before its sync, or damaged after it. Only a later sync could say which, and then that one is the last. So the peers must say, and a vouch is the choice to go on without them.
-- **known-9.** A home must serve while its standby is down, and its disk is finite. So it cannot keep every value that is overwritten meanwhile.
 - **known-19.** Two writes that share no client and no range exchange no message. Only their ranges' clocks can order them, unless each write waits out the error between those.
 - **known-53.** A client whose only contact is the removed node sees what it would see if that node were still a member, and cut off from the signers. A member must serve then, until its certificate ends. `--cert-lifetime` sets that time.

@@ -13,6 +13,8 @@
 
 The first write that names a customer stores the digest. Every later write, the expiry and the archive keep it, and each call and listing that names a customer compares it.
 
+My first version left out returns and updates, which an independent test of the fix found (fix-23).
+
 **Cost.** Eight bytes in a customer's cart, and one more SHA-256 of 60 bytes for each attempt. An earlier Go client refuses such a row, and says to upgrade. So it is a setting of the inventory: on in a new one, and off after an upgrade or a restore of an old backup.
 
 **What is left.** A cart that no customer's call has written has only the 40 bits. Somebody who learns an unused id can make it useless to its owner, but reads nothing.

@@ -13,7 +13,9 @@ Neither side of a cut can tell it from the other's death, so by the first each r
 
 Among nodes that answer, the ballots still keep the last admin. A rotation, which creates a token first, is safe on any side of a cut.
 
+My first version skipped the ballots whenever any node was silent, so one dead node let two admins revoke each other. An independent test of the fix found that (fix-22). A silent node is now simply left out.
+
 **Cost.** After such a pair of revocations, no admin's command works until one signer has been restarted with the authority's folder. A revocation by id beside a dead node now exits 0, and not 4.
 Tokens that a70e083e suspended keep its rule, so an upgrade shuts nobody out.
 
-**Test.** `TestNeitherOfTwoAdminsWhoRevokeEachOtherAcrossACutComesBack`.
+**Tests.** `TestNeitherOfTwoAdminsWhoRevokeEachOtherAcrossACutComesBack` and `TestOfTwoRevocationsBesideADeadNodeOnlyTheHigherBallotGoesAhead`.

@@ -100,22 +100,17 @@ func (w *Manager) checkChangeLasts(code, change string) error {
 		Advise("Run the command again with the --addr of a node in a cell that is serving.")
 }
 
-// An inquiry is what a revocation has learned by asking every node.
-type inquiry struct {
-	shared     access.Keyring // The records of admins that every node which answered has.
-	someSilent bool
-}
-
 // revokeHere revokes the tokens of a name in this node's keyring, unless the nodes that answer would be left with no admin. It
 // returns their records, oldest first, after those of any suspended tokens that end with them.
 func (w *Manager) revokeHere(ctx context.Context, name tokenName) (access.Keyring, error) {
-	var asked inquiry
+	var shared access.Keyring // The records of admins that every node which answers is known to have.
 	for round := range maxRounds {
-		revoked, admins, err := w.tryRevoke(name, asked, round == 0)
+		revoked, admins, err := w.tryRevoke(name, shared, round == 0)
 		if err != nil || !revoked.Empty() {
 			return revoked, err
 		}
-		asked = inquiry{admins, len(w.withUnknownCells(w.exchange(ctx, admins))) > 0}
+		w.exchange(ctx, admins) // A leaked token cannot wait for a dead node.
+		shared = admins
 	}
 	return access.Keyring{}, adminapi.Errorf(adminapi.Refused, codeLastAdmin, "the other tokens with the role admin are being revoked too").
 		Advise("See `cellstone token list`, and try again.")
@@ -132,7 +127,7 @@ func (w *Manager) spreadRevocation(ctx context.Context, revoked access.Keyring) 
 }
 
 // tryRevoke either revokes, or returns the records of admins that every node must have first.
-func (w *Manager) tryRevoke(name tokenName, asked inquiry, isFirstTry bool) (revoked, admins access.Keyring, err error) {
+func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bool) (revoked, admins access.Keyring, err error) {
 	w.deciding.Lock()
 	defer w.settle()
 	defer w.deciding.Unlock()
@@ -140,8 +135,7 @@ func (w *Manager) tryRevoke(name tokenName, asked inquiry, isFirstTry bool) (rev
 	succession := ring.Succession(name.matches, now)
 	switch {
 	case !w.SpeaksTLS(), succession.SafeAlone(): // Without TLS, the --token is an admin's for ever.
-	case succession.SafeIfAllKnow() && ring.Admins().Since(asked.shared).Empty():
-	case asked.someSilent && len(succession.Staying) > 0: // A leaked token cannot wait for a dead node.
+	case succession.SafeIfAllKnow() && ring.Admins().Since(shared).Empty():
 	case len(succession.Staying) == 0:
 		return revoked, admins, lastAdmin(name, len(succession.Leaving))
 	default:

@@ -166,6 +166,20 @@ func TestRevocationsAtOnceLeaveAnAdmin(t *testing.T) {
 	}
 }
 
+// Another node has begun to revoke the older token, and counts on the newer.
+func TestOfTwoRevocationsBesideADeadNodeOnlyTheHigherBallotGoesAhead(t *testing.T) {
+	peers := startPeers(t, 3)
+	p := peers[0]
+	older, newer := p.create("older", "admin", 0), p.create("newer", "admin", 0)
+	peers[2].cutOff.Store(true)
+	rival := p.named("older")[0]
+	rival.Ballot = 1000
+	peers[1].ring.merge(access.Keyring{Tokens: []access.Record{rival}})
+	if p.wantRevoke(idOf(newer), codeLastAdmin); !p.accepts(newer) || !p.accepts(older) {
+		t.Errorf("the tokens are %+v", p.byAge())
+	}
+}
+
 func TestRevocationsOnBothSidesOfACutLeaveAnAdmin(t *testing.T) {
 	peers := startPeers(t, 2)
 	older, newer := peers[0].create("older", "admin", 0), peers[0].create("newer", "admin", 0)

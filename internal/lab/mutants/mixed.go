@@ -55,11 +55,11 @@ var Mixed = []MixedBug{
 	{
 		Bug: Bug{
 			Name:  "repeated-hold",
-			Story: "a hold whose answer was lost is written again over a later one (api-7)",
+			Story: "a hold whose answer was lost is written again, or is called refused (api-7)",
 			edits: []edit{{file: "internal/model/inventory/update.go", old: "case u.overwrites && u.unanswered != nil", new: "case false && u.unanswered != nil"}},
 		},
 		Package: "./internal/lab/inventorysim", Search: "TestSeeds",
-		Symptom: `one call has written cart \S+ 2 times`,
+		Symptom: `call has written cart`,
 	},
 	{
 		Bug: Bug{

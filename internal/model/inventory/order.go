@@ -71,7 +71,7 @@ func (r Return) request() returnRequest {
 
 // Return takes back part of an order, once for each request ID. The order stands, and a later cancel frees only the rest.
 // It waits for the standby when a cancel would.
-func (inv *Inventory) Return(d Driver, id CartID, asked Return, waitRemote bool) (_ Cart, err error) {
+func (s Shopper) Return(d Driver, id CartID, asked Return, waitRemote bool) (_ Cart, err error) {
 	switch asked.Lines, err = checkLines(asked.Lines); {
 	case err != nil:
 		return Cart{}, err
@@ -81,7 +81,7 @@ func (inv *Inventory) Return(d Driver, id CartID, asked Return, waitRemote bool)
 		return Cart{}, failf(BadRequest, "a return needs a request id")
 	}
 	request, now := asked.request(), d.Wall()
-	return inv.begin(d).update(id, change{revises: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
+	return s.begin(d).update(id, change{revises: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
 		if slices.Contains(old.returns, request) {
 			return old, nil
 		}
@@ -123,14 +123,14 @@ type Update struct {
 }
 
 // Update changes an order. A canceled one can only have its text replaced. It waits for the standby when a cancel would.
-func (inv *Inventory) Update(d Driver, id CartID, asked Update, waitRemote bool) (Cart, error) {
+func (s Shopper) Update(d Driver, id CartID, asked Update, waitRemote bool) (Cart, error) {
 	if asked.Order == nil && !asked.Final {
 		return Cart{}, failf(BadRequest, "an update replaces an order's text, or makes it final, or both")
 	} else if asked.Order != nil && len(*asked.Order) > MaxOrderSize {
 		return Cart{}, errOrderTooLong(*asked.Order)
 	}
 	now := d.Wall()
-	return inv.begin(d).update(id, change{revises: true, overwrites: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
+	return s.begin(d).update(id, change{revises: true, overwrites: true, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
 		replacesText := asked.Order != nil && !bytes.Equal(*asked.Order, old.Order)
 		isDone := !replacesText && (old.Final || !asked.Final)
 		switch err := checkWasPlaced(id, old); {
