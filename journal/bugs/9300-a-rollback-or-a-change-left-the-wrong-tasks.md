@@ -14,3 +14,10 @@
 
 Scaling down during an update with no surge had the same effect, if it kept just the task that was being replaced. It now leaves a stand-in too.
 [Entry 9300](../9300-a-release-is-the-whole-spec.md) has the options and the cost.
+
+## What an independent test of the fix found
+
+| Bug | How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| fix-21, which the fix caused | A rollback to more and larger tasks, with no room, stopped every task whatever `update.parallel` said. | The tasks that it brought back were excused as stranded. They were excused already, so the credit went to those that it had stopped. | The credit is gone. | `TestARollbackThatFindsNoRoomStopsOnlyAsManyAsAnUpdateWould` |
+| fix-24 | Raising the count of an update at its canary, from 2 to 3, stopped five of the old release's eight tasks. | Any change of the count ended the leftover tasks. | Only a `job scale` that does not grow the service does. | `TestAnotherCountAtACanaryLeavesTheOldTasksRunning` |

@@ -258,3 +258,28 @@ func TestTheTasksThatARollbackBringsBackAreSpread(t *testing.T) {
 		t.Errorf("each cell should start two:\n%s", got)
 	}
 }
+
+func TestARollbackThatFindsNoRoomStopsOnlyAsManyAsAnUpdateWould(t *testing.T) {
+	s := newStory(t, "found 2 east", web("count: 4, cpu: 0.5, command: [serve]"), "pass 5s", web("count: 3, cpu: 0.125, command: [serve]"), "pass 20s",
+		"run name: other, kind: service, count: 13, cpu: 0.125, command: [ail]", "pass 5s", "rollback web")
+	if least := s.leastHealthy(30 * time.Second); least != 2 {
+		t.Errorf("of 3 tasks, %d were healthy", least)
+	}
+	s.expect(t, "4 of 4 healthy", "stop other", "pass 30s", "count web")
+}
+
+func TestARollbackToMoreTasksUsesTheRoomThatItFrees(t *testing.T) {
+	s := newStory(t, "found 1 east", web("count: 8, cpu: 0.125, command: [serve]"), "pass 5s", web("count: 2, cpu: 0.5, command: [serve]"), "pass 1m")
+	s.expect(t, "8 of 8 healthy", "rollback web", "pass 30s", "count web")
+	s.expectUpdated(t)
+}
+
+func TestAnotherCountAtACanaryLeavesTheOldTasksRunning(t *testing.T) {
+	const next = "cpu: 0.3, update: {canary: 1, surge: 1}, command: [serve], count: "
+	for change, want := range map[string]string{web(next + "3"): "9 of 9", web(next + "1"): "9 of 9", "scale web 3": "9 of 9", "scale web 2": "3 of 9"} {
+		s := newStory(t, "found 3 east", web("count: 8, cpu: 0.1, command: [serve]"), "pass 5s", web(next+"2"), "pass 5s")
+		s.expect(t, want+" healthy", change, "pass 5s", "count web")
+		s.play("promote web", "pass 30s")
+		s.expectUpdated(t)
+	}
+}

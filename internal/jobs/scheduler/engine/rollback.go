@@ -140,10 +140,8 @@ func (p *part) goBack(j Job) {
 		j.amend(spec)
 	} else {
 		j.beginUpdate(spec, false)
-		// The tasks that come back do not first run the version that is being undone. They may need the room that it frees.
-		added := slices.DeleteFunc(indices(max(before.Spec.Count, before.Leftover), spec.Count), before.wants)
-		j.roll(j.Updated, added)
-		j.Stranded = len(added)
+		// The tasks that come back do not first run the version that is being undone.
+		j.roll(j.Updated, slices.DeleteFunc(indices(max(before.Spec.Count, before.Leftover), spec.Count), before.wants))
 	}
 	p.Fallback = nil
 	p.revise(j)

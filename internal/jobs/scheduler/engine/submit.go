@@ -198,7 +198,7 @@ func (d *Shard) Scale(name string, count int) error {
 		return nil
 	}
 	j := p.Job
-	j.recount(count)
+	j.recount(count, j.Leftover*oneIf(count > j.Spec.Count)) // Growth stops no task.
 	j.FileCount = cmp.Or(j.FileCount, new(p.Spec.Count))
 	if err := d.checkRoom(p, j.Spec); err != nil {
 		return err

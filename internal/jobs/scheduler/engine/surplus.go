@@ -93,13 +93,14 @@ func (j *Job) keepSurplus(count int) {
 	}
 	j.setExtra(0)
 	j.standIn(nil, count)
-	if j.Leftover = max(j.Leftover, j.Spec.Count); j.Leftover <= count {
-		j.Leftover = 0
-	}
+	j.leaveOver(max(j.Leftover, j.Spec.Count), count)
 }
 
-// recount changes only the count.
-func (j *Job) recount(count int) {
+// leaveOver keeps the tasks from a count up to an index.
+func (s *Surplus) leaveOver(below, count int) { s.Leftover = below * oneIf(below > count) }
+
+// recount changes only the count. During an update, the tasks below an index are left over.
+func (j *Job) recount(count, keepBelow int) {
 	if len(j.Older) > 0 && release.IsActive(release.Protocol15) {
 		from := j.firstExtra()
 		overtaken := min(max(count-from, 0), j.Extra)
@@ -110,8 +111,9 @@ func (j *Job) recount(count int) {
 		j.setExtra(j.Extra - overtaken)
 		// Those that stay may be the very tasks that the update has taken out of service.
 		j.standIn(indices(count, min(max(j.Spec.Count, j.Leftover), count+min(count, j.Spec.Update.Parallel))), count)
+		j.leaveOver(keepBelow, count)
 	}
-	j.Spec.Count, j.Leftover = count, 0
+	j.Spec.Count = count
 }
 
 // releaseSurplus stops the stand-ins that are no longer needed, and the leftover tasks that are in the new version's way.
@@ -128,9 +130,7 @@ func (p *part) releaseSurplus(j *Job, s survey) {
 	waiting := countWithNoRoom(s.replacing) + countWithNoRoom(s.extra)
 	if p.cramped.due(p.shard.board.now, waiting > 0 && j.Leftover > 0) {
 		each := (j.Leftover - 1) / max(j.Spec.Count, 1) // The leftover tasks for each that stays, rounded up.
-		if j.Leftover -= waiting * each; j.Leftover <= j.Spec.Count {
-			j.Leftover = 0
-		}
+		j.leaveOver(j.Leftover-waiting*each, j.Spec.Count)
 	}
 }
 

@@ -115,7 +115,7 @@ func (j Job) keepsCount(file job.Spec) bool {
 // amend gives the job a spec with the template that it has already.
 func (j *Job) amend(spec job.Spec) {
 	if spec.Count != j.Spec.Count {
-		j.recount(spec.Count)
+		j.recount(spec.Count, max(j.Leftover, j.Spec.Count))
 	}
 	if j.Spec = spec; j.gated() && spec.Update.Canary == 0 {
 		j.Gate = ""
@@ -310,7 +310,7 @@ func (p *part) outOfService(tasks []adminapi.TaskStatus) (replacing, down []admi
 }
 
 func (p *part) isDown(t adminapi.TaskStatus) bool {
-	if t.State == adminapi.Queued && t.Runs == 0 {
+	if t.State == adminapi.Queued && (t.Runs == 0 || t.Added) {
 		return false // It has never served, and may fit only once the others have been replaced.
 	}
 	betweenCrashes := t.Failures > 0 && !p.healthyForLong(t)
