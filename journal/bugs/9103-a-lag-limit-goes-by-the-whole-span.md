@@ -20,6 +20,9 @@ What the first attempt lacked:
 
 Having the span manager collect each range's oldest write would refuse only when one really waits. But it would have to be a lease that is shorter than the limit, so each change of the span manager would stop writes.
 
+An independent test of this fix found that every move then refused writes for 0.1 to 0.3 s (fix-31). A range with no word refused at once if it had led for 5 s, as the standby's had.
+It now refuses at once only after writes under its present role have waited in vain. `TestStoryAMoveRefusesNoWriteForALagLimit` shows it.
+
 ## The cost
 
 - A span whose standby and keeper are both out of reach refuses writes after the limit, even if none is waiting. The manual always said so of `--lag-limit`.

@@ -315,3 +315,28 @@ func TestStoryALagLimitStopsTheQuietRangesOfASpanToo(t *testing.T) {
 		}
 	}
 }
+
+func TestStoryAMoveRefusesNoWriteForALagLimit(t *testing.T) {
+	settings := plainFleet()
+	settings.cells = 2
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(3000))})
+		sc.settle()
+		for _, method := range []string{directory.MethodDrain, directory.MethodFailback} {
+			sc.wait(2 * fleet.StallAfter)
+			before, refused := sc.span().Epoch, 0
+			sc.insist(method, adminapi.CellRequest{Cell: sc.home.name})
+			for ends := sc.now + fleetPatience; sc.now < ends; sc.wait(20 * ms) {
+				if sc.span().Epoch > before {
+					ends = min(ends, sc.now+time.Second)
+				}
+				sc.write().present(sc.span().Home, sc.site(sc.span().Home.Cell).anyMachine(), func(r kv.Result) {
+					if r.Code == kv.Lagging {
+						refused++
+					}
+				})
+			}
+			sc.must(sc.span().Epoch > before && refused == 0, "%d writes were refused around the %s", refused, method)
+		}
+	})
+}

@@ -116,16 +116,13 @@ func (t *leaderState) advanceTimedWrites() {
 	}
 }
 
-// lagPatience is the longest that a write waits to hear that its span is within the lag limit.
-const lagPatience = 2 * time.Second
-
 // judgeLag marks each write whose round trip is over as Lagging or not, and reports whether none of them need wait any longer.
 func (t *leaderState) judgeLag() (done bool) {
 	r, w := t.replica, &t.timedWrites
 	if r.state.Meta.Span.Role.LagLimit == 0 {
 		return true
 	}
-	awaited, doubted, until := false, false, r.now()+lagPatience
+	awaited, doubted, until := false, false, r.now()+eval.LagPatience
 	for _, req := range w.waiting[:w.asked] {
 		verdict := eval.AwaitsWord
 		if t.eval != nil {
@@ -133,7 +130,7 @@ func (t *leaderState) judgeLag() (done bool) {
 		}
 		req.Command.Lagging = verdict != eval.WithinLimit && !req.Command.OfInventory
 		awaited, doubted = awaited || req.Command.Lagging && verdict == eval.AwaitsWord, doubted || req.Command.Lagging
-		until = min(until, req.arrived+min(lagPatience, cmp.Or(req.Command.Timeout/2, lagPatience))) // Its sender must get the refusal.
+		until = min(until, req.arrived+min(eval.LagPatience, cmp.Or(req.Command.Timeout/2, eval.LagPatience))) // Its sender must get the refusal.
 	}
 	if doubted && !w.woke {
 		w.woke = true

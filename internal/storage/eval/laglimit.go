@@ -35,16 +35,36 @@ func (e *Evaluator) JudgeLag(cmd *kv.Command, waited time.Duration, now Time) La
 		return WithinLimit // See writeRefusal.
 	}
 	sinceBatch := max(now.Mono-e.now.Mono, now.Wall.Sub(e.now.Wall))
-	excess := now.Mono - e.opened // A new leader has had no word.
-	if lag := e.spanLag(hasKeeper); lag != kv.LagUnknown {
-		if excess = lag + sinceBatch - waited - span.Role.LagLimit; excess <= 0 {
-			return WithinLimit
-		}
+	lag := e.spanLag(hasKeeper)
+	excess := lag + sinceBatch - waited - span.Role.LagLimit
+	if lag != kv.LagUnknown && excess <= 0 {
+		e.lagDoubt = lagDoubt{}
+		return WithinLimit
 	}
-	if excess > fleet.StallAfter || e.backlogAge() > span.Role.LagLimit {
+	// A word that is old or missing shows nothing by itself, since the range may only just have become the home.
+	stalled := e.lagDoubt.lasted(span.Role.Revision, now.Mono) > LagPatience && (lag == kv.LagUnknown || excess > fleet.StallAfter)
+	if stalled || e.backlogAge() > span.Role.LagLimit {
 		return BeyondLimit
 	}
 	return AwaitsWord
+}
+
+// LagPatience is the longest that a write waits to hear that its span is within the lag limit.
+const LagPatience = 2 * time.Second
+
+// A lagDoubt is a run of writes, under one role, that have all lacked that word.
+type lagDoubt struct {
+	role        fleet.Revision
+	began, last time.Duration
+}
+
+// lasted counts another such write, and returns the length of the run.
+func (d *lagDoubt) lasted(role fleet.Revision, now time.Duration) time.Duration {
+	if d.role != role || now-d.last > fleet.StallAfter {
+		*d = lagDoubt{role: role, began: now}
+	}
+	d.last = now
+	return now - d.began
 }
 
 // spanLag bounds the age of the span's oldest write that a failover could drop, or returns kv.LagUnknown.
