@@ -1,7 +1,7 @@
 # Two teams could get one DNS name, and two cells one quota
 
 - Bugs: what the fixes of tasks-19 had left, and known-26
-- Status: known-26 is fixed. A corner of tasks-19 is open.
+- Status: known-26 is fixed. A corner of tasks-19 is open, and marked.
 - Found by: an independent test of those fixes, and a reading of the project's records
 - Tests: `TestATeamCannotTakeAServicesCallersByAnotherCase` in `cmd/cellstone`; `TestANamesakeIsKnownWhileItsCellIsSilent` and `TestAQuotaHoldsThoughTheOnlyCellThatHearsBothBiddersGetsANewScheduler` in `internal/jobs/scheduler`
 

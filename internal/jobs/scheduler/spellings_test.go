@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 func (s *story) namesakes(t *testing.T, name, team string) Namesakes {
@@ -25,17 +27,38 @@ func TestOfTwoTeamsThatSubmitOneNameTogetherTheSecondHearsOfTheFirst(t *testing.
 	}
 }
 
-func TestANamesakeIsKnownWhileItsCellIsSilent(t *testing.T) {
-	s, name := newStory(t, "found 1 east west north"), "Shop"
+// withNamesake runs a service in north, and returns its name, whose home in lower case is east.
+func withNamesake(t *testing.T) (s *story, name string) {
+	s, name = newStory(t, "found 1 east west north"), "Shop"
 	for s.homeOf(name) != "north" || s.homeOf(strings.ToLower(name)) != "east" {
 		name += "x"
 	}
-	s.play("run name: "+name+", kind: service, ports: http, command: [serve]", "kill-leader east", "pass 3s")
+	s.play("run name: " + name + ", kind: service, ports: http, command: [serve]")
+	return s, name
+}
+
+func (s *story) expectNamesake(t *testing.T, name string) {
+	t.Helper()
+	if n := s.namesakes(t, strings.ToLower(name), "other"); !n.Complete || !slices.Equal(n.Known, []string{name}) {
+		t.Errorf("the namesakes are %+v", n)
+	}
+}
+
+func TestANamesakeIsKnownWhileItsCellIsSilent(t *testing.T) {
+	s, name := withNamesake(t)
+	s.play("kill-leader east", "pass 3s")
 	if n := s.namesakes(t, strings.ToLower(name), "other"); n.Complete {
 		t.Errorf("a new scheduler vouches for %+v", n)
 	}
 	s.play("pass 10s", "cut north", "pass 5m")
-	if n := s.namesakes(t, strings.ToLower(name), "other"); !n.Complete || !slices.Equal(n.Known, []string{name}) {
-		t.Errorf("the namesakes are %+v", n)
+	s.expectNamesake(t, name)
+}
+
+func TestANewSchedulerKnowsANamesakeWhoseCellIsSilent(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "tasks-19", Symptom: `the namesakes are \{Known:\[\] `}) {
+		return
 	}
+	s, name := withNamesake(t)
+	s.play("pass 15s", "cut north", "kill-leader east", "pass 1m")
+	s.expectNamesake(t, name)
 }
