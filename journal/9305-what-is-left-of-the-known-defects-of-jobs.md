@@ -5,18 +5,14 @@
 
 ## No fix exists
 
+A second reader has checked these three, and refused two more, which are now in the table below.
+
 **records-19: both copies of a job are restored while its task's cell is silent.** Take two histories. In one, the job passed a task to cell C after the backup was made. In the other it did not, and C has died.
 After the restore, all that the home can read or hear is the same in both. In the second it must start the task, since a lost task runs again and a dead cell holds up no other. So it starts it in the first too.
 C cannot stop by itself, since a task that has been passed on is promised to run on whatever happens to its home. A witness in a third place only adds to the set that must be restored or silent.
 
 **known-13: a frozen machine.** The scheduler cannot tell a frozen machine from a dead one, and must start the task elsewhere within 30 s. On waking, the kernel may run the task before anything that would kill it.
 Only fencing at the resource helps, and the store does that. To pause the guard and the supervisor is not enough by itself, since the node then kills the task (`TestTheNodeStepsInForPausedKeepers`). With the node paused too, it is the same case.
-
-**known-13 and known-52: a node without root.** Its tasks have its own user ID, so the kernel lets them signal it and read its files. A user namespace would part them only where the system allows one without privileges, so it cannot hold on every such node.
-Those nodes therefore run only admins' jobs. With one `--task-user` and no right to mount, the same holds between tasks, by the operator's own choice, and status says so.
-
-**known-49: a node that is cut off gives a task an old secret.** It cannot tell that cut from a time in which nothing was changed, so it would have to ask a majority at every start, and start nothing without one.
-The exposure is bounded: a node that cannot reach its scheduler gets no new task.
 
 **known-27: a DNS answer is up to 3 s old.** A task can die just after any answer, so none can be current when it is used. A caller must try the next address in any case.
 
@@ -25,6 +21,8 @@ The exposure is bounded: a node that cannot reach its scheduler gets no new task
 | Defect | The fix, and why not |
 | --- | --- |
 | known-27: `job list` lacks the jobs of a cell that is down | Read them from the standby, which has every accepted job. That is a second way to open a shard. The list names the silent cell, so it claims nothing false. |
+| known-49: a node that missed a change gives a task an old secret | A start order could carry the secret's version, and the node wait for it. That leaves only a scheduler that missed it too. It was first taken to need a majority at every start, and the time then ran out. |
+| known-13 and known-52: without root, tasks can signal their node and read its files | User namespaces, where the system allows them without privileges. They are a new sandbox, and cannot hold on every such node, so those nodes run only admins' jobs. |
 | known-55: a container's system calls are not filtered | A default seccomp profile. It would break images that work today, and so needs a way to opt out, which is a feature. |
 | known-55: an admin's job can write every table | That is the documented default of a job with no `tables`. To change it breaks every such job. |
 | known-56: a hostile task hides its use of the disk | The file system's quotas, which the manual advises. They need the operator. |
