@@ -16,7 +16,7 @@ A repeat gets its first answer for ten minutes (P4), so a request of 50 bytes ca
 A node counts what its leaders have stored of answers over 1 KiB in the last 20 minutes, and triples that for what it stores as a follower. A write whose answer would take its table past the free room is refused as `disk_full`, and changes nothing.
 Small answers are never counted. There is no new format, and a restart forgets the count, which lets a table take half of what is left.
 
-The two callers that had not asked for those values go on without them. An import asks by a read whether the key exists. A Redis lane runs the batch in halves, unless a write alone has just been refused.
+The two callers that had not asked for those values go on without them. An import asks by a read whether the key exists. A Redis lane runs the batch in halves ([9509](bugs/9509-a-large-answer-refused-its-neighbors.md)).
 
 The mark for wire-1 demanded that no GET of 2,000 bytes is ever stored. It now demands that of a range with no room for answers, and that no command fails.
 

@@ -157,6 +157,11 @@ type Result struct {
 // LagUnknown is the Lag of a standby that cannot tell.
 const LagUnknown time.Duration = -1
 
+// NoRoomForAnswer is the Detail of a DiskFull that is only for the values in a write's answer. Whoever has joined several callers'
+// operations in one request must part them then, since the others would be taken.
+const NoRoomForAnswer = "the values in this write's answer would be kept for a retry, and its table has used its share of the disks " +
+	"for those; read large values in requests that do not write, or try again in some minutes"
+
 // Failure returns a result that carries only a code and an explanation.
 func Failure(code Code, format string, args ...any) Result {
 	return Result{Code: code, Detail: fmt.Sprintf(format, args...)}

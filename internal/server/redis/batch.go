@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -89,6 +90,10 @@ func refusesOnlyWrites(err error) bool {
 	}
 	code := reasonOf(err).Code
 	return code == kv.DiskFull.String() || code == kv.Lagging.String()
+}
+
+func lacksRoomForAnswer(err error) bool {
+	return refusesOnlyWrites(err) && strings.HasSuffix(reasonOf(err).Message, kv.NoRoomForAnswer)
 }
 
 // troubleIn returns err if the commands that wait behind it must be refused too. They need not be if the range has
@@ -186,15 +191,8 @@ func (b batch) runDrafted(ctx context.Context, done func(error)) {
 // finish ends the batch, unless it was invalid or entangled. Nothing has changed then, and halving it finds the unit that is to
 // blame. If the units are only too large together, or the disks lack room for what they read, it finds batches that fit.
 func (b batch) finish(err error, done func(error)) {
-	history, mayBeForReads := &b[0].lane.reads, false
-	if refusesOnlyWrites(err) && reasonOf(err).Code == kv.DiskFull.String() {
-		history.diskFull = history.diskFull || !b.readsValues()
-		mayBeForReads = !history.diskFull
-	} else if history.diskFull && err == nil {
-		history.diskFull = !slices.ContainsFunc(b, func(u *unit) bool { return u.use() == writes })
-	}
 	switch {
-	case len(b) > 1 && (errors.Is(err, client.ErrInvalid) || mayBeForReads), err == errEntangled:
+	case len(b) > 1 && (errors.Is(err, client.ErrInvalid) || lacksRoomForAnswer(err)), err == errEntangled:
 		b.runInHalves(done)
 	case len(b) > 1 && refusesOnlyWrites(err):
 		b.runWithoutWrites(err, done)

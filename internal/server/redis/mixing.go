@@ -1,7 +1,5 @@
 package redis
 
-import "slices"
-
 // A range stores its whole answer to a request that writes, in case the request is repeated. So a GET that shared a
 // batch with a write would put its value on every disk. Such units go in batches of their own.
 //
@@ -39,16 +37,9 @@ func (u *unit) use() (found use) {
 	return found
 }
 
-// readsValues reports whether any of a batch's units only reads values.
-func (b batch) readsValues() bool {
-	return slices.ContainsFunc(b, func(u *unit) bool { return u.use() == readsValues })
-}
-
 // A readHistory is what a lane's batches have read since it was last empty.
 type readHistory struct {
 	any, large bool
-
-	diskFull bool // The last write that it tried was refused for lack of space, in a batch that read no value.
 }
 
 // note takes the size of the largest value that a batch has read.

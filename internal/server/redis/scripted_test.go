@@ -191,7 +191,7 @@ func alternateBeside(t *testing.T, tooFull func(*kv.Command) bool, pairs int, si
 		held.RLock()
 		defer held.RUnlock()
 		if all.Add(1); tooFull(cmd) {
-			return kv.Result{Code: kv.DiskFull}
+			return kv.Result{Code: kv.DiskFull, Detail: kv.NoRoomForAnswer}
 		}
 		for _, op := range cmd.Ops {
 			item := kv.Item{Found: true, Value: []byte("1")}
@@ -231,6 +231,28 @@ func TestAGetBesideWritesOfItsTagIsNotStored(t *testing.T) {
 			t.Errorf("%d GETs went in requests that write", stored)
 		}
 	})
+}
+
+func TestAWriteIsNotRefusedForTheAnswerOfATransactionThatSharesItsBatch(t *testing.T) {
+	var held sync.RWMutex
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) kv.Result {
+		held.RLock()
+		defer held.RUnlock()
+		if fullOfAnswers(cmd) {
+			return kv.Result{Code: kv.DiskFull, Detail: kv.NoRoomForAnswer}
+		}
+		return kv.Result{Items: slices.Repeat([]kv.Item{{Found: true, Value: []byte("1")}}, len(cmd.Ops))}
+	}))
+	c := r.connect(t)
+	held.Lock()
+	must(t, c.send("DECR {mug}stock", "DECR {mug}stock", "MULTI", "GET {mug}page", "INCR {mug}views", "EXEC", "DECR {mug}stock"))
+	eventually(t, "three wait behind the first", func() bool { return r.Waiting() == 3 })
+	held.Unlock()
+	replies, err := c.receiveAll(7)
+	if err != nil || replies[1] != ":1" || !strings.Contains(replies[5], "disk_full") || replies[6] != ":1" {
+		t.Errorf("got %q, %v", replies, err)
+	}
 }
 
 func TestALongPipelineOfSmallReadsAndWritesSharesRoundTrips(t *testing.T) {

@@ -66,8 +66,7 @@ func (e *Evaluator) refusalToKeep(answer *kv.Result, full bool) (_ kv.Result, re
 		return diskFull, true
 	}
 	if a := e.answerSpaceFor(size); a != nil && !a.fits(e.bounds.Table, uint64(size)) {
-		return kv.Failure(kv.DiskFull, "the values in this write's answer would be kept for a retry, and its table has used "+
-			"its share of the disks for those; read large values in requests that do not write, or try again in some minutes"), true
+		return kv.Result{Code: kv.DiskFull, Detail: kv.NoRoomForAnswer}, true
 	}
 	return kv.Result{}, false
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -76,4 +77,26 @@ func TestANodeThatHasMissedADropCannotWriteToTheNextTableOfThatName(t *testing.T
 	r.elect()
 	expect(kv.NotHome, "a", 0)
 	expect(kv.OK, "a", 1)
+}
+
+func TestAPurgeOnASlowDiskGoesAFewRowsAtATime(t *testing.T) {
+	const rows = 30
+	r := newHome(t, standbyCopy)
+	for i := range rows {
+		r.putShared("a", fmt.Sprint(i), 0)
+	}
+	r.assignPurge(homeIn(1, 2), sharedtable.Purge{Number: 1, Table: "a", Pending: true})
+	var now time.Duration
+	afterEachRow := func() time.Duration { now += eval.SweepPageTime / 2; return now }
+	r.leader = eval.New(r.store, wholeCopy, r.state.Meta, eval.Limits{RetryWindow: retryWindow, BacklogSize: 1 << 20, Stopwatch: afterEachRow}, r.now)
+	deleted := 0
+	for due, effects := r.sweep(); due; due, effects = r.sweep() {
+		if r.catchUp(); len(effects.Changes) > 3 {
+			t.Fatalf("one page read %d rows", len(effects.Changes))
+		}
+		deleted += len(effects.Changes)
+	}
+	if deleted != rows {
+		t.Errorf("the purge deleted %d rows of %d", deleted, rows)
+	}
 }
