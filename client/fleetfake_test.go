@@ -213,6 +213,8 @@ func (c *fleetCell) locate(name string, body []byte) wire.Routes {
 					}
 					if c.beforeRestore {
 						r.Leader, r.Term = name+"/3", 9
+					} else if c.dead != "" {
+						r.Term = 10
 					}
 					routes.Ranges = append(routes.Ranges, r)
 				}

@@ -86,6 +86,18 @@ func (m *mishap) trustUntil(what string, done func() bool, machines ...*machine)
 	m.failf("no trust brought it about that %s: %v", what, errors.Join(m.mapTrouble(), m.replicaTrouble()))
 }
 
+// setDraining repeats its request, since a simulated controller that is writing drops one.
+func (m *mishap) setDraining(node *machine, draining bool) {
+	isSet := func() bool {
+		n, _ := m.latest.Node(node.id)
+		return n.Draining == draining
+	}
+	for deadline := m.now + patience; !isSet(); m.until(100*ms, isSet) {
+		m.must(m.now < deadline, "the controller did not take the drain of %v", node)
+		m.drain(node, !draining)
+	}
+}
+
 // wentOn returns a test of whether a range has applied an entry since a trust.
 func (m *mishap) wentOn(part int) func() bool {
 	return func() bool { return m.hasGoneOn(m.parts[part].ID) }
@@ -125,7 +137,7 @@ func TestStoryADrainLetsATrustedReplicaGoOnIfBothEmptyNodesJoinThePartThatSplitO
 			return m.a.replicas()[m.parts[1].ID].AppliedEpoch > 0 && m.b.replicas()[m.parts[1].ID].AppliedEpoch > 0
 		}, m.trio()...)
 		st.network.reconnect(cut)
-		st.drain(m.a, false)
+		m.setDraining(m.a, true)
 		st.unguided = false
 		m.trustUntil("the laggard had a majority", m.wentOn(0), m.trio()...)
 	})
@@ -256,10 +268,10 @@ func TestStoryNoSurvivingWriteIsLostWhateverATrustedReplicaMissed(t *testing.T) 
 		m.loseBothDisks()
 		m.trust(m.trio()...)
 		if !st.until(3*time.Second, m.wentOn(0)) {
-			st.drain(m.a, false) // Both empty nodes may have joined parts that split off.
+			m.setDraining(m.a, true) // Both empty nodes may have joined parts that split off.
 			st.unguided = false
 			m.trustUntil("the laggard had a majority", m.wentOn(0), m.trio()...)
-			st.drain(m.a, true)
+			m.setDraining(m.a, false)
 		}
 		st.unguided = false
 		for range pick(st.dice, 0, 2, 6) {
