@@ -15,7 +15,7 @@
 Each slot's size is now part of the range's state, from protocol 15. A split gives each side half. Over its share, a range drops its backlog first, and then empties its log and raises the log's floor.
 A salvage whose cut-off is below that floor compares the copies for deletes, as it did before there was a log, and says `lacks_removed`.
 
-A node that is full cuts the budget to an eighth, or a disk that is four fifths live rows would still be stopped by a dead standby.
+A range with a majority of full disks cuts the budget to an eighth, or a disk that is four fifths live rows would still be stopped by a dead standby. The first rule for that was wrong: see [9510](bugs/9510-one-low-disk-emptied-a-salvage.md).
 
 ## Wrong guesses
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
 // These stories are about the limits that hold for a whole node, and about what status says of a stream that is stuck.
@@ -184,6 +185,37 @@ func TestStoryBacklogsAreBoundedAcrossRanges(t *testing.T) {
 		}
 		sc.routes.mend(cut)
 		sc.expectMore(streamBackfilledAgain)
+	})
+}
+
+// Only a range that is refusing writes gains by that, and a home with no lease may already owe a salvage all that it keeps.
+func TestStoryOnlyAServingHomeWithFullDisksGivesUpWhatItKeepsForADeadStandby(t *testing.T) {
+	const limit, size = 1 << 20, 8 << 10
+	settings := plainFleet()
+	settings.cell.limits.backlog = limit
+	tellSeedsOfFleet(t, *firstSeed, seedsToRun(2), settings, func(sc *scene) {
+		sc.shoppers.running = false
+		mustKeep := func(all bool, when string) {
+			sc.wait(10 * time.Second)
+			sc.home.each(func(m *machine) {
+				kept := sc.backlogOnDisk(m)
+				sc.must(all && kept >= limit/2 || !all && kept <= limit/8, "%s, %v keeps %d bytes for standbys", when, m, kept)
+			})
+		}
+		sc.part(sc.home, sc.standby)
+		sc.writeAcrossSpan(limit/2/size, size)
+		pick(sc.dice, sc.home.machines...).setSpace(multiraft.Low)
+		mustKeep(true, "with one full disk")
+		cut := sc.isolate(sc.home)
+		sc.wait(15 * time.Second)
+		sc.home.each(func(m *machine) { m.setSpace(multiraft.Low) })
+		mustKeep(true, "with no lease")
+		sc.routes.mend(cut)
+		sc.part(sc.home, sc.standby)
+		sc.wait(5 * time.Second)
+		mustKeep(false, "with full disks")
+		sc.home.giveSpaceBack()
+		sc.heal()
 	})
 }
 

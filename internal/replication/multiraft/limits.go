@@ -35,7 +35,7 @@ func (h *Host) Backlog() (size uint64) {
 	return size
 }
 
-// backlogCutWhenFull leaves a full node, by default, 3% of its disk for standbys. To drop less would cost a backfill for little gain.
+// backlogCutWhenFull leaves ranges that refuse writes, by default, 3% of the disk for standbys. To drop less would cost a backfill for little gain.
 const backlogCutWhenFull = 8
 
 // reviewBacklog decides what the node's heartbeats say about backlogs.
@@ -45,25 +45,23 @@ const backlogCutWhenFull = 8
 // holds its range to the least share that any of the range's nodes has asked for. At least one range is over its share
 // then. Until the total is over the limit there is no share, so a few busy ranges may use the room of the idle ones.
 func (h *Host) reviewBacklog() {
-	limit := h.config.NodeBacklogSize
-	if h.fitness.space != Roomy { // A standby that is down must not stop its home's writes.
-		limit /= backlogCutWhenFull
-	}
-	if limit == 0 || h.Backlog() <= limit {
-		h.fitness.backlogShare = 0
-		return
-	}
-	var ranges uint64
+	limit, total, ranges := h.config.NodeBacklogSize, h.Backlog(), uint64(0)
 	for _, s := range h.roster.seats {
 		if s.Backlog() > 0 {
 			ranges++
 		}
 	}
-	if h.fitness.backlogShare == 0 {
-		h.config.Logger.Warn("the backlogs for standbys have passed --node-backlog-size; the largest will be dropped",
-			"bytes", h.Backlog(), "limit", limit)
+	shareOf := func(limit uint64) uint64 {
+		if limit == 0 || total <= limit {
+			return 0
+		}
+		return max(1, limit/ranges)
 	}
-	h.fitness.backlogShare = max(1, limit/ranges)
+	if h.fitness.backlogShare == 0 && shareOf(limit) != 0 {
+		h.config.Logger.Warn("the backlogs for standbys have passed --node-backlog-size; the largest will be dropped",
+			"bytes", total, "limit", limit)
+	}
+	h.fitness.backlogShare, h.env.BacklogShareWhenFull = shareOf(limit), shareOf(limit/backlogCutWhenFull)
 }
 
 // measureUnstored sums up, once in each iteration of the event loop, the entries that are waiting for the store.

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/cellstone/cellstone/internal/replication/admission"
+import (
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/admission"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
 
 // RequestMemory counts what all of a node's ranges hold for the requests that they have taken and have not yet
 // answered: in a queue, in a batch that waits for its majority, or in an answer that waits for a standby.
@@ -93,8 +97,17 @@ func (r *Replica) hasInheritedBacklog() bool {
 
 // backlogShare returns the least share that any of the range's nodes is asking for, or zero if none is. A node that is
 // not up does not count: it takes no entries, and it could never withdraw the share in its last heartbeat.
+//
+// A range whose disks are full keeps less, so that a standby that is down does not stop its writes.
 func (t *leaderState) backlogShare() (least uint64) {
 	r := t.replica
+	if t.mayAwaitSalvage() {
+		return 0
+	}
+	isFull := func(node cell.NodeID) bool { return r.env.Peers.Up(node) && r.env.Peers.Peer(node).Full }
+	if r.env.BacklogShareWhenFull != 0 && r.state.Meta.Span.Role.Mode == eval.Home && r.state.Range.HasQuorum(isFull) {
+		least = r.env.BacklogShareWhenFull
+	}
 	for _, member := range r.state.Range.Replicas {
 		peer := r.env.Peers.Peer(member.ID.Node())
 		if peer.Up && peer.BacklogShare != 0 && (least == 0 || peer.BacklogShare < least) {
@@ -102,4 +115,12 @@ func (t *leaderState) backlogShare() (least uint64) {
 		}
 	}
 	return least
+}
+
+// mayAwaitSalvage reports whether the range is a home that may have been failed over without knowing it. It takes no write
+// meanwhile, so nothing is gained by giving up what a salvage would list.
+func (t *leaderState) mayAwaitSalvage() bool {
+	r, bounds := t.replica, t.replica.state.Range.Bounds
+	need, needsLease := t.eval.Leased()
+	return t.eval.Closed() || needsLease && !r.env.Host.Leases().Cover(bounds.Table, bounds.First, need, r.now())
 }

@@ -154,7 +154,7 @@ func (t *leaderState) reviewThrift() {
 		if t.thrift = eval.Stalled; t.rationSpent >= ration {
 			t.thrift = eval.Refusing
 		}
-	case !r.env.Host.HasRoomToCompact():
+	case !r.env.Host.HasRoomToCompact(), t.mayAwaitSalvage(): // The sweep could empty the delete log.
 		t.thrift, t.rationSpent = eval.Stalled, 0
 	default:
 		t.thrift, t.rationSpent = eval.Sparing, 0

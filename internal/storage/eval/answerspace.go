@@ -19,8 +19,14 @@ type AnswerSpace struct {
 	Free uint64 // What the node's disk can take before it refuses writes. The host updates it.
 
 	// stored has each table's bytes for each of the last periods, the present one first. Those outlast any record.
-	stored [Slots + 1]map[keyspace.TableID]uint64
+	stored [Slots + 1]map[answerOwner]uint64
 	period int64
+}
+
+// An answerOwner is a table as its users know it.
+type answerOwner struct {
+	copy   keyspace.TableID
+	shared string // See kv.Command.SharedTable.
 }
 
 // answerCopies allows for the answers that a node stores as a follower, and so cannot count.
@@ -35,16 +41,16 @@ func (a *AnswerSpace) advance(now, window time.Duration) {
 	a.period = period
 }
 
-func (a *AnswerSpace) fits(table keyspace.TableID, size uint64) bool {
+func (a *AnswerSpace) fits(table answerOwner, size uint64) bool {
 	for _, tables := range a.stored {
 		size += tables[table]
 	}
 	return size <= a.Free/answerCopies
 }
 
-func (a *AnswerSpace) add(table keyspace.TableID, size uint64) {
+func (a *AnswerSpace) add(table answerOwner, size uint64) {
 	if a.stored[0] == nil {
-		a.stored[0] = map[keyspace.TableID]uint64{}
+		a.stored[0] = map[answerOwner]uint64{}
 	}
 	a.stored[0][table] += size
 }
@@ -60,13 +66,20 @@ func (e *Evaluator) answerSpaceFor(size int) *AnswerSpace {
 }
 
 // refusalToKeep returns why a write that has been staged must not go ahead, if its answer cannot be kept.
-func (e *Evaluator) refusalToKeep(answer *kv.Result, full bool) (_ kv.Result, refused bool) {
+func (e *Evaluator) refusalToKeep(cmd *kv.Command, answer *kv.Result, full bool) (_ kv.Result, refused bool) {
 	size := valueBytes(answer.Items)
 	if full && size > maxUnchangedValues {
 		return diskFull, true
 	}
-	if a := e.answerSpaceFor(size); a != nil && !a.fits(e.bounds.Table, uint64(size)) {
+	if a := e.answerSpaceFor(size); a != nil && !a.fits(answerOwner{e.bounds.Table, cmd.SharedTable}, uint64(size)) {
 		return kv.Result{Code: kv.DiskFull, Detail: kv.NoRoomForAnswer}, true
 	}
 	return kv.Result{}, false
+}
+
+// countAnswer accounts for the records of a write.
+func (e *Evaluator) countAnswer(cmd *kv.Command, size int) {
+	if a := e.answerSpaceFor(size); a != nil {
+		a.add(answerOwner{e.bounds.Table, cmd.SharedTable}, uint64(size))
+	}
 }

@@ -189,9 +189,6 @@ func (e *Evaluator) remember(cmd *kv.Command, p keyspace.Position, print fingerp
 }
 
 func (e *Evaluator) keep(retry Retry) {
-	if a := e.answerSpaceFor(len(retry.Record)); a != nil {
-		a.add(e.bounds.Table, uint64(len(retry.Record)))
-	}
 	e.grow(retrySize(retry.Record))
 	e.batch.Retries = append(e.batch.Retries, retry)
 	e.view.remember(retry)

@@ -14,7 +14,7 @@ const (
 	// The sweep may be far behind, and every read of such a key would otherwise make an entry.
 	Sparing
 
-	// Stalled also sweeps no rows, because the disks lack room for the flush and the compaction that would free them.
+	// Stalled also sweeps no rows, as when the disks lack room for the flush and the compaction that would free them.
 	// The chores that free much by one small entry go on.
 	Stalled
 
