@@ -1,7 +1,7 @@
 # A bound on stored answers
 
 - Bugs: shown-11 and wire-1, from independent tests. `import --if-absent` of 400 existing keys stored 160 MiB and stopped every write. Redis GETs that shared a batch with writes were stored likewise.
-- Tests: `TestStoryADiskThatAnyKindOfRecordHasFilledEmptiesUnaided`, `TestAGetBesideWritesOfItsTagIsNotStored`
+- Tests: `TestStoryADiskThatAnyKindOfRecordHasFilledEmptiesUnaided`, `TestNoCommandOfAPipelineFailsOnceItsRangeHasNoRoomForAnswers`
 
 A repeat gets its first answer for ten minutes (P4), so a request of 50 bytes can store a megabyte.
 
@@ -18,7 +18,8 @@ Small answers are never counted. There is no new format, and a restart forgets t
 
 The two callers that had not asked for those values go on without them. An import asks by a read whether the key exists. A Redis lane runs the batch in halves ([9509](bugs/9509-a-large-answer-refused-its-neighbors.md)).
 
-The mark for wire-1 demanded that no GET of 2,000 bytes is ever stored. It now demands that of a range with no room for answers, and that no command fails.
+**wire-1 is bounded, and not gone,** so its mark stays. Such GETs are stored while there is room, and take their table's share.
+We first replaced the mark by a test that none is stored once the range refuses them. A second reader saw that this could never fail.
 
 **Cost.** One sum over a write's items. At the bound, a mixed Redis pipeline takes about two round trips for each command.
 
