@@ -19,4 +19,7 @@ The page decided whether a whole cell served, from its duty and its count of sto
 A status with spans says of each whether its home, its standby and its keeper serve (`serves`). It goes by that copy's own ranges, and by the same closures as the verdict. The page only counts.
 The advice now heeds the order's region, and leaves at least a quarter of a second above the stated loss.
 
+An independent test of this fix cut a home off from both other cells, and every part still served (fix-33). A stalled stream now counts as a broken one does, and a keeper says when its home has not answered for 5 s (`TestStoryAKeeperSaysWhenItCannotReachItsHome`).
+The directory does not replace a keeper for that, since the fault may be the home's.
+
 A cell that is waiting after a restart still counts as closed in all its homes, since its waits do not name their spans.

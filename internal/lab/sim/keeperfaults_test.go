@@ -340,3 +340,17 @@ func TestStoryAMoveRefusesNoWriteForALagLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestStoryAKeeperSaysWhenItCannotReachItsHome(t *testing.T) {
+	tellOfKeepers(t, plainFleet(), func(sc *scene) {
+		sc.shoppers.running = false
+		keeper := *sc.span().Keeper
+		sc.wait(2 * fleet.StallAfter)
+		sc.must(!sc.logReport(keeper).Stalled, "a keeper at rest is stalled")
+		sc.part(sc.home, sc.standby, sc.third)
+		sc.wait(fleet.StallAfter + time.Second)
+		sc.must(sc.logReport(keeper).Stalled, "a keeper that is cut off is not stalled")
+		sc.routes.heal()
+		sc.expect("it followed again", func() bool { return !sc.logReport(keeper).Stalled })
+	})
+}

@@ -49,7 +49,7 @@ func (s Span) FindsLossAfter(previous Span) bool {
 func (s Span) refutesAdoption(r RetiredCopy, previous Span) bool {
 	_, failedOver := s.FailoverSince(r)
 	wasUnchecked := func(known RetiredCopy) bool { return known.Copy == r.Copy && known.Unchecked != 0 }
-	return r.Ahead && r.Unchecked == 0 && r.Epoch < s.LossEpoch && !failedOver && slices.ContainsFunc(previous.RetiredCopies, wasUnchecked)
+	return r.Ahead && r.Unchecked == 0 && !s.WholeSince(r.Epoch) && !failedOver && slices.ContainsFunc(previous.RetiredCopies, wasUnchecked)
 }
 
 // CountsUnits reports whether shards rely on a span's writes to know which units are free. See Span.Uncounted.

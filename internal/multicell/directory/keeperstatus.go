@@ -76,6 +76,16 @@ func (k keeperRules) fillByCell() map[string]int {
 	return fills
 }
 
+// stalled returns Overview.StalledLogs.
+func (k keeperRules) stalled() (ids []fleet.SpanID) {
+	for _, s := range k.Map.Spans {
+		if k.report(s).Stalled {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
 // closure says why a log keeps a span's home closed, as the end of a sentence, or "".
 func (k keeperRules) closure(s fleet.Span) string {
 	if log, waits := k.unreadLog(s); waits {

@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -311,6 +312,9 @@ func (k *keeper) fill() int {
 func (k *keeper) report(t *actor.Task, bounds keyspace.Bounds) fleet.LogReport {
 	parts := k.record.Value.within(bounds)
 	report := fleet.LogReport{Log: k.log, Through: throughOf(parts), Bytes: k.record.Value.size(), Fill: k.fill(), Full: k.isFull(t)}
+	report.Stalled = release.IsActive(release.Protocol15) && slices.ContainsFunc(k.lines, func(l *line) bool {
+		return l.section != nil && l.part.overlaps(bounds) && t.Now()-l.openAt > fleet.StallAfter
+	})
 	report.Verification = fleet.Verification{Verified: true, SealedIn: parts[0].SealedIn}
 	for _, p := range parts {
 		report.Start, report.Missed, report.Ahead = max(report.Start, p.Start()), max(report.Missed, p.Missed), report.Ahead || p.Ahead

@@ -51,6 +51,7 @@ type line struct {
 	section *section
 	task    *actor.Task // Nil while it has no section.
 
+	openAt      time.Duration // When its range last answered as an open one, or else when it began to pull.
 	awaitsStore bool
 	claim       claim
 	nextSize    int
@@ -91,6 +92,7 @@ func (k *keeper) arrange(t *actor.Task, m *fleet.Map) {
 		k.makeSections(m)
 		for _, l := range k.lines {
 			if l.task == nil && l.section != nil {
+				l.openAt = t.Now()
 				l.task = t.Go(func(t *actor.Task) { k.keepPulling(t, l) })
 			}
 		}
@@ -197,6 +199,7 @@ func (k *keeper) pull(t *actor.Task, l *line, rests bool) bool {
 	a := arrival{line: l, part: part, has: part.LogExtent, ahead: answer.Ahead}
 	if answer.Open {
 		k.note(t, l, &keep, &answer, began)
+		l.openAt = t.Now()
 		// A full log confirms nothing more, so a gap would only spoil what it has.
 		if !part.frozen() && !(full && answer.Has.Missed > part.Missed) {
 			a.has, a.entries = answer.Has, entries

@@ -236,6 +236,8 @@ func TestASpanIsJudgedByItsOwnCopiesAndNotByItsCellsDuties(t *testing.T) {
 		"its home is silent":             {silence("west-1"), adminapi.SpanService{Standby: true, Keeper: true}},
 		"its standby is silent":          {silence("east-1"), adminapi.SpanService{Home: true, Keeper: true}},
 		"its stream is broken":           {func(c *fleetView) { c.Streams[0].State = adminapi.StreamBroken }, adminapi.SpanService{Home: true, Keeper: true}},
+		"its stream has stalled":         {func(c *fleetView) { c.Streams[0].State = adminapi.StreamStalled }, adminapi.SpanService{Home: true, Keeper: true}},
+		"its keeper is cut off":          {func(c *fleetView) { c.StalledLogs = []fleet.SpanID{c.Map.Spans[0].ID} }, adminapi.SpanService{Home: true, Standby: true}},
 		"its keeper is full":             {func(c *fleetView) { c.LogFill = map[string]int{"old-1": 100} }, adminapi.SpanService{Home: true, Standby: true}},
 		"its keeper cannot store":        {stop("old-1", uint32(fleet.StreamTable)), adminapi.SpanService{Home: true, Standby: true}},
 	} {

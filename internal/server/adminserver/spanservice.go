@@ -15,13 +15,14 @@ func (c *fleetView) judgeSpans() []adminapi.SpanStatus {
 	for i, s := range fleet.OfUsers(c.Map.Spans) {
 		serves := &adminapi.SpanService{Home: c.runs(s.Home.Cell, s.Home.Table) && !slices.Contains(stopped, s.Home.Cell)}
 		if f := s.Standby; f != nil {
-			broken := func(st adminapi.StreamStatus) bool {
-				return s.Lane() == fleet.DataLane && st.Home == s.Home.Cell && st.Standby == f.Cell && st.State == adminapi.StreamBroken
+			stands := func(st adminapi.StreamStatus) bool {
+				carries := s.Lane() == fleet.DataLane && st.Home == s.Home.Cell && st.Standby == f.Cell
+				return carries && (st.State == adminapi.StreamBroken || st.State == adminapi.StreamStalled)
 			}
-			serves.Standby = c.runs(f.Cell, f.Table, fleet.StreamTable) && !slices.ContainsFunc(c.Streams, broken)
+			serves.Standby = c.runs(f.Cell, f.Table, fleet.StreamTable) && !slices.ContainsFunc(c.Streams, stands)
 		}
 		if k := s.WithoutCandidate().Keeper; k != nil {
-			serves.Keeper = c.runs(k.Cell, fleet.StreamTable) && c.LogFill[k.Cell] < 100
+			serves.Keeper = c.runs(k.Cell, fleet.StreamTable) && c.LogFill[k.Cell] < 100 && !slices.Contains(c.StalledLogs, s.ID)
 		}
 		described[i].Serves = serves
 	}

@@ -46,7 +46,7 @@ function coverOf({ both, one, neither, homeless }, writes) {
   const some = (/** @type {number} */ n) => `${whole(n)} of ${plural(both + one + neither + homeless, "span")}`;
   return [
     homeless > 0 && h("div.bad", `${writes} stop in ${some(homeless)}: no home`),
-    neither > 0 && h("div.bad", `${writes} stop in ${some(neither)}: no standby, and no keeper with room`),
+    neither > 0 && h("div.bad", `${writes} stop in ${some(neither)}: neither a standby nor a keeper confirms them`),
     one > 0 && h("div.warn", `${writes} go on, but depend on one other cell, in ${some(one)}`),
     both > 0 && one + neither + homeless === 0 && h("div.reason", "every span has a standby and a keeper")];
 }
