@@ -146,3 +146,24 @@ func TestCallsThatTimeOutBehindAStandingQueueShrinkTheWindow(t *testing.T) {
 		want(t, "a tenth of the capacity was used", late.succeeded.Load() >= 1000, true)
 	})
 }
+
+// Sending less would make no answer quicker.
+func TestCallsTooHastyForASlowRangeFailNoPatientOnes(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		const perMs, lasts = 5, 6 * time.Second
+		table := f.settledTable(Config{Timeout: time.Second})
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() {
+			for range lasts / time.Millisecond {
+				table.router.nodes.cells[1].roundTrip.observe(time.Millisecond, time.Now()) // As reads of another range would.
+				ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+				time.AfterFunc(time.Second, cancel)
+				startBurst(ctx, table, "hasty", perMs)
+				time.Sleep(time.Millisecond)
+			}
+		})
+		time.AfterFunc(time.Second, func() { f.with("a", func(n *fakeNode) { n.latency = 420 * time.Millisecond }) })
+		want(t, "patient calls that failed", failures(t, offer(t, table, perMs, lasts)), 0)
+	})
+}

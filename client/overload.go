@@ -57,6 +57,10 @@ type admission struct {
 	ahead atomic.Int64
 
 	late forecast // Of the calls of a range that has no window, while all their answers are late.
+
+	// The longest that a call has lately taken which was answered in time, and when. The queue's lock guards them.
+	slowestTimely   time.Duration
+	slowestTimelyAt time.Time
 }
 
 // refusal returns why a new call with so much time left would not be answered, or nil. It does not need the lock.
@@ -145,6 +149,9 @@ func (q *rangeQueue) noteTimeout(c *call, now time.Time) {
 	if c.list != &q.inFlight || now.Sub(c.sentAt) <= q.usualWait()+lateAfter {
 		return // It was not the leader that kept it waiting.
 	}
+	if a := &q.admission; c.deadline.Sub(c.started) < a.slowestTimely && now.Sub(a.slowestTimelyAt) < windowMemory {
+		return // Others are being served at this pace, and must not be held back because this call could not wait for it.
+	}
 	if a := &q.admission; a.window.Load() != nil || a.late.isBehind() { // Otherwise the leader is silent, which lookups deal with.
 		w := q.ensureWindow(now)
 		w.timedOut(c, now)
@@ -163,6 +170,9 @@ func (q *rangeQueue) ensureWindow(now time.Time) *window {
 
 // noteAnswer records that the leader ran a call, which may have ended meanwhile.
 func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
+	if a, took := &q.admission, now.Sub(c.sentAt); now.Before(c.deadline) && (took >= a.slowestTimely || now.Sub(a.slowestTimelyAt) > windowMemory/2) {
+		a.slowestTimely, a.slowestTimelyAt = took, now
+	}
 	switch a, w := &q.admission, q.admission.window.Load(); {
 	case w != nil && !w.holds(c.attempts.writes):
 		w.grow(limitGain, q.inFlight.len) // It was among the attempts that keep the others from their places.
