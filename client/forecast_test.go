@@ -167,3 +167,27 @@ func TestCallsTooHastyForASlowRangeFailNoPatientOnes(t *testing.T) {
 		want(t, "patient calls that failed", failures(t, offer(t, table, perMs, lasts)), 0)
 	})
 }
+
+// The callers that a stall has piled up slow their own process for a moment. Refusing them would only add their retries.
+func TestAStallFailsNoCallOfASteadyLoadThoughItsFirstAnswersAreSlow(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		const perMs = 80
+		table := f.settledTable(Config{Timeout: time.Second})
+		var busyUntil time.Time
+		began := time.Now()
+		f.script("a", func(_ kv.Command, run func() *kv.Result) *kv.Result {
+			busyUntil = later(busyUntil, time.Now())
+			switch at := busyUntil.Sub(began); {
+			case at < time.Second || at > 1600*time.Millisecond:
+				busyUntil = busyUntil.Add(time.Millisecond / (2 * perMs))
+			case at < 1280*time.Millisecond:
+				busyUntil = began.Add(1280 * time.Millisecond)
+			default:
+				busyUntil = busyUntil.Add(3 * time.Millisecond / perMs)
+			}
+			f.nodes["a"].latency = time.Until(busyUntil)
+			return run()
+		})
+		want(t, "calls that failed", failures(t, offer(t, table, perMs, 2500*time.Millisecond)), 0)
+	})
+}

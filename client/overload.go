@@ -17,7 +17,7 @@ import (
 // A call is refused only if the calls ahead of it would not be answered in half of its time, at the pace lately
 // measured. That holds wherever they wait: in line, in a socket that the node is too busy to read, or behind the other
 // goroutines of a process that is short of CPU. Refusing any sooner has callers repeat their calls, and the repeats
-// then keep the refusals going.
+// then keep the refusals going. For the same reason, a range that has only just fallen behind is judged by its usual pace.
 //
 // All of this is for one range, so an overloaded range does not affect the calls for any other.
 
@@ -56,6 +56,9 @@ type admission struct {
 	// active ones, and otherwise those that the writer has yet to put in line.
 	ahead atomic.Int64
 
+	pending atomic.Int64 // All of the queue's calls.
+	usual   usualPace
+
 	late forecast // Of the calls of a range that has no window, while all their answers are late.
 
 	// The longest that a call has lately taken which was answered in time, and when. The queue's lock guards them.
@@ -67,13 +70,16 @@ type admission struct {
 func (q *rangeQueue) refusal(position keyspace.Position, writes bool, left time.Duration, now time.Time) *reason {
 	a, r := &q.admission, q.router
 	w, interactive, age := a.window.Load(), left <= interactiveTimeout, now.Sub(r.created)
+	pending := r.pendingCalls.Load()
+	if q.mayCatchUp(left, age) && !(interactive && r.runQueue.refuses(pending, nearlyAll(left), age)) {
+		return nil
+	}
 	if w.holds(writes) && w.isTooLong(position, w.ahead(w.lineFor(interactive), position, now)+a.ahead.Load(), left, age) {
 		return &reasonOverloaded
 	}
 	if q.kind.finishes() {
 		return nil // The limits below are shared with the new carts, which must give way.
 	}
-	pending := r.pendingCalls.Load()
 	if w == nil && pending >= crowdedClient {
 		if ahead := a.ahead.Load(); ahead >= crowdedRange && a.late.exceeds(ahead, left/2, left/forecastReach, age) {
 			return &reasonOverloaded
@@ -84,6 +90,13 @@ func (q *rangeQueue) refusal(position keyspace.Position, writes bool, left time.
 	}
 	return nil
 }
+
+// mayCatchUp reports whether a range that was on time a moment ago would answer all its calls in time at that pace.
+func (q *rangeQueue) mayCatchUp(left, age time.Duration) bool {
+	return q.admission.usual.clears(q.admission.pending.Load(), nearlyAll(left), age)
+}
+
+func nearlyAll(left time.Duration) time.Duration { return left * 4 / 5 }
 
 // isTooLong reports whether so many calls in line would keep a new one from a place for too long.
 func (w *window) isTooLong(position keyspace.Position, ahead int64, left, age time.Duration) bool {
@@ -102,7 +115,7 @@ func (w *window) isTooLong(position keyspace.Position, ahead int64, left, age ti
 // staysFull reports whether a bulk line has been behind for as long as a call may take, and a new one would need nearly all
 // of that time. It is better refused now than when that is over.
 func (l *line) staysFull(position keyspace.Position, ahead int64, left, age time.Duration) bool {
-	within := left * 4 / 5
+	within := nearlyAll(left)
 	depth := l.hotDepth(position)
 	return l.forecast.exceedsOnAverage(ahead, within, left, age) || depth >= minLimit && l.hotForecast.exceedsOnAverage(depth, within, left, age)
 }
@@ -116,7 +129,8 @@ func (q *rangeQueue) trimLine(w *window, now time.Time, done *completions) {
 		for c := l.buckets[b].back; c != nil && !c.attempts.inDoubt(); c = l.buckets[b].back {
 			left, ahead := c.deadline.Sub(now), l.ahead(c.position)
 			within := (left - time.Duration(w.attemptTime.Load())) * 2 / 3 // More than a new call is allowed, since paces vary.
-			if ahead < minLimit || !l.forecast.exceeds(ahead, within, left/forecastReach, now.Sub(q.router.created)) {
+			age := now.Sub(q.router.created)
+			if ahead < minLimit || q.mayCatchUp(left, age) || !l.forecast.exceeds(ahead, within, left/forecastReach, age) {
 				break
 			}
 			q.fail(c, reasonOverloaded, done)
@@ -173,7 +187,9 @@ func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
 	if a, took := &q.admission, now.Sub(c.sentAt); now.Before(c.deadline) && (took >= a.slowestTimely || now.Sub(a.slowestTimelyAt) > windowMemory/2) {
 		a.slowestTimely, a.slowestTimelyAt = took, now
 	}
-	switch a, w := &q.admission, q.admission.window.Load(); {
+	a, w, isLate := &q.admission, q.admission.window.Load(), now.Sub(c.started) > q.usualWait()+lateAfter
+	a.usual.observe(w == nil && !isLate)
+	switch {
 	case w != nil && !w.holds(c.attempts.writes):
 		w.grow(limitGain, q.inFlight.len) // It was among the attempts that keep the others from their places.
 	case w != nil:
@@ -182,7 +198,7 @@ func (q *rangeQueue) noteAnswer(c *call, now time.Time) {
 		if !c.interactive && w.bulk.hotDepth(c.position) >= minLimit {
 			w.bulk.hotForecast.observe(1, now)
 		}
-	case now.Sub(c.started) > q.usualWait()+lateAfter:
+	case isLate:
 		a.late.observe(1, now)
 	default:
 		a.late.caughtUp()
@@ -239,6 +255,8 @@ func (q *rangeQueue) retryDueCalls(now time.Time, done *completions) {
 // publishLoad tells callers how far behind the queue is, and lifts a window that is no longer needed.
 func (q *rangeQueue) publishLoad(now time.Time) {
 	a, created := &q.admission, q.router.created
+	a.pending.Store(int64(q.active() + q.deferred()))
+	a.usual.publish(now.Sub(created))
 	w := a.window.Load()
 	if w != nil && q.deferred() == 0 && now.After(w.inForceUntil) {
 		w = nil
