@@ -109,6 +109,7 @@ type outbound struct {
 	acked     uint64
 
 	parts *partSender // Nil while frames are sent whole.
+	queue queueWatch
 
 	progressAt     time.Time // See noteProgress.
 	latestReturned time.Time // When the latest ping that has come back was sent.
@@ -160,6 +161,7 @@ func (o *outbound) run(conn net.Conn, handshake time.Duration, opening []byte) e
 	o.keep([][]byte{opening})
 	o.progressAt = time.Now()
 	o.roundTrip = handshake
+	o.queue = newQueueWatch(handshake)
 	o.rate = 2 * usualPolicy.maxRate
 	o.active = o.add(conn)
 	o.mu.Unlock()
@@ -420,6 +422,7 @@ func (o *outbound) noteProgress(p ping, now time.Time) {
 	o.progressAt = now
 	// The estimates improve at once, and worsen slowly, so that a stall hardly moves them.
 	took := max(now.Sub(p.sent), time.Microsecond)
+	o.queue.note(took, now)
 	if took < o.roundTrip || p.sent.After(o.roundTripAt) { // So it rises at most once in a round trip.
 		o.roundTrip = min(took, o.roundTrip*3/2+100*time.Microsecond)
 		o.roundTripAt = now

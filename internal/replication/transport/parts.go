@@ -72,6 +72,8 @@ type partSender struct {
 	parts  []*sentPart // In order.
 	weight int
 	next   uint64 // The number of the first frame that has not been cut.
+
+	probedAt time.Time // When a part was last repeated that nothing had overtaken.
 }
 
 func (s *partSender) cut(frame []byte) {
@@ -101,8 +103,8 @@ func (s *partSender) trim(acked uint64) uint64 {
 	return first
 }
 
-// due returns the parts that have been waiting for delay, and those that have never been sent.
-func (s *partSender) due(now time.Time, delay time.Duration) (late, fresh []*sentPart) {
+// due returns the parts that have been waiting for delay, those that have never been sent, and the bytes of the others.
+func (s *partSender) due(now time.Time, delay time.Duration) (late, fresh []*sentPart, inFlight int) {
 	for _, p := range s.parts {
 		switch {
 		case p.acked:
@@ -110,9 +112,11 @@ func (s *partSender) due(now time.Time, delay time.Duration) (late, fresh []*sen
 			fresh = append(fresh, p)
 		case now.Sub(p.sentAt) >= delay:
 			late = append(late, p)
+		default:
+			inFlight += len(p.data)
 		}
 	}
-	return late, fresh
+	return late, fresh, inFlight
 }
 
 // sendParts gives what is due to the free connections. It returns how many of those are left. The caller holds mu.
@@ -130,20 +134,37 @@ func (o *outbound) sendParts(now time.Time) (left int) {
 		s.cut(o.kept[s.next-o.acked])
 	}
 
-	free := o.freeConns()
-	late, fresh := s.due(now, lossyPolicy.delay+2*o.roundTrip)
-	// Everything waits for a late part, so it goes in a small batch, and twice while there are connections to spare.
+	free, delay := o.freeConns(), o.queue.lateAfter()
+	late, fresh, inFlight := s.due(now, delay)
+
+	// A part that no later ping has overtaken may only be in a queue. One of those is repeated, to find that out.
+	mayProbe := now.Sub(s.probedAt) >= delay
+	late = slices.DeleteFunc(late, func(p *sentPart) bool {
+		isInDoubt := !p.sentAt.Before(o.latestReturned)
+		if isInDoubt && mayProbe {
+			s.probedAt, mayProbe = now, false
+			return false
+		}
+		if isInDoubt {
+			inFlight += len(p.data)
+		}
+		return isInDoubt
+	})
+
+	// Everything waits for a late part, so it goes in a small batch, and twice while the link has room to spare.
 	for len(late) > 0 && len(free) > 0 {
-		batch := late
-		late = o.sendBatch(free[len(free)-1], batch, pingBytes, now)
-		if free = free[:len(free)-1]; len(free) > lossyPolicy.reserve {
+		batch, c := late, free[len(free)-1]
+		late, free = o.sendBatch(c, batch, pingBytes, now), free[:len(free)-1]
+		if inFlight += c.inFlight; len(free) > lossyPolicy.reserve && !o.queue.stands {
 			o.sendBatch(free[0], batch, pingBytes, now)
 			free = free[1:]
 		}
 	}
-	for ; len(fresh) > 0 && len(free) > 0; free = free[1:] {
-		fresh = o.sendBatch(free[0], fresh, batchBytes, now)
+	for ; len(fresh) > 0 && len(free) > 0 && inFlight < o.queue.limit; free = free[1:] {
+		fresh = o.sendBatch(free[0], fresh, min(batchBytes, o.queue.limit-inFlight), now)
+		inFlight += free[0].inFlight
 	}
+	o.queue.most = max(o.queue.most, inFlight)
 	return len(free)
 }
 
@@ -151,7 +172,7 @@ func (o *outbound) sendParts(now time.Time) (left int) {
 // one it waits for its timer.
 func (o *outbound) nudge(now time.Time) {
 	for _, c := range o.conns {
-		if len(c.pings) > 0 && len(c.pings) < maxPings && now.Sub(c.pingedAt) >= lossyPolicy.delay/2+2*o.roundTrip {
+		if len(c.pings) > 0 && len(c.pings) < maxPings && now.Sub(c.pingedAt) >= o.queue.lateAfter()-lossyPolicy.delay/2 {
 			c.unsent = append(c.unsent, o.ping(c, now))
 			signal(c.wake)
 		}

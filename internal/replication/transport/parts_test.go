@@ -145,3 +145,36 @@ func TestAMalformedPartEndsTheConversation(t *testing.T) {
 		})
 	}
 }
+
+// Parts that wait in the link's queue are late too. If they were repeated, the copies would keep that queue full for good.
+func TestANarrowLinkRecoversOnceItsLossHasEnded(t *testing.T) {
+	for seed := range uint64(3) {
+		onNetworkOf(t, true, func(t *testing.T, n *network) {
+			const perSecond, size, interval = 2 << 20, 24 << 10, 20 * time.Millisecond // The load takes three fifths of it.
+			var freeAt time.Time
+			narrow := func(loss func(int, int) time.Duration) func(int, int) time.Duration {
+				return func(lane, size int) time.Duration {
+					if lane%2 == 1 {
+						return loss(lane, size)
+					}
+					freeAt = time.Now().Add(max(0, time.Until(freeAt)) + time.Duration(size)*time.Second/perSecond)
+					return time.Until(freeAt) + loss(lane, size)
+				}
+			}
+			n.setDelay(narrow(losing(0, seed)))
+			n.send(size, interval, time.Second)
+			n.setDelay(narrow(losingPackets(0.1, seed)))
+			n.send(size, interval, 5*time.Second)
+			n.setDelay(narrow(losing(0, seed)))
+			n.send(size, interval, 3*time.Second)
+			n.locked(func() { n.longest, n.carried = 0, 0 })
+			n.send(size, interval, 3*time.Second)
+			n.expectAll(50 * time.Millisecond)
+			n.locked(func() {
+				if sent := size * int(3*time.Second/interval); n.carried > sent*11/10 {
+					t.Errorf("%d bytes were carried for %d", n.carried, sent)
+				}
+			})
+		})
+	}
+}
