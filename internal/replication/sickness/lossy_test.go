@@ -53,3 +53,27 @@ func BenchmarkLossyLinks(b *testing.B) {
 		}
 	}
 }
+
+// One link alone does not say which end is to blame. But the node was found sick while it had two.
+func TestALossyNodeStaysSickWhenItHasOnlyOnePeerLeft(t *testing.T) {
+	r := newRig(t, 3)
+	lossy := r.machines[0]
+	for _, c := range r.connections {
+		if c.from == lossy || c.to == lossy {
+			c.stallChance = 0.1
+		}
+	}
+	r.run(5 * time.Second)
+	r.machines[2].paused = true
+	for range 60 {
+		if r.run(time.Second); lossy.Sickness(r.now) == "" || r.machines[1].wasSick != "" {
+			t.Fatalf("at %v the lossy node is %q, and its peer has been %q", r.now, lossy.Sickness(r.now), r.machines[1].wasSick)
+		}
+	}
+	for _, c := range r.connections {
+		c.stallChance = 0
+	}
+	if r.run(2 * firstProbation); lossy.Sickness(r.now) != "" {
+		t.Error("it is still sick after the loss has ended")
+	}
+}

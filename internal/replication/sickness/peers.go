@@ -143,3 +143,12 @@ func (d *Detector) updateNetworkDelay() {
 	d.networkDelay = max(time.Microsecond, worst[middle]-d.usualRTT)
 	d.nextNetworkDelay = max(time.Microsecond, worst[middle+1]-d.usualRTT)
 }
+
+// judgeLastLink keeps a node sick whose network was found lossy, while the only link that it has left goes on stalling. It
+// would otherwise recover as soon as its other peers had failed, and be given leaderships when the cell can least bear that.
+func (d *Detector) judgeLastLink(now time.Duration) {
+	isSick := now < d.probation.end && d.probation.reason == cell.SlowNetwork
+	if isSick && d.networkDelay == unknown && d.window.longestRoundTrip-d.usualRTT > harmless[Network] {
+		d.probation.restart(now, cell.SlowNetwork)
+	}
+}

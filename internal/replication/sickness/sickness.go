@@ -192,6 +192,7 @@ func (d *Detector) Advance(now, usualRTT time.Duration) {
 		d.judge(now, m)
 	}
 	d.judgeReads(now)
+	d.judgeLastLink(now)
 
 	d.windowEnd = now + windowLength
 	d.previous = d.window

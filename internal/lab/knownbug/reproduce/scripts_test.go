@@ -16,7 +16,6 @@ var scripts = []script{
 	// Security.
 
 	// Crashes, hangs and outages.
-	{command: "surge-4-short-stalls-start-a-storm-of-refusals-in-the-client.py", bug: knownbug.Bug{ID: "surge-4", Symptom: verdict, Soak: true, ByChance: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 	{command: "api-10-live-cells-orders-wait-for-a-dead-cell.py", bug: knownbug.Bug{ID: "api-10", Symptom: verdict, Soak: true}},

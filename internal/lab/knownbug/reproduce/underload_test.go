@@ -22,6 +22,12 @@ func TestHandshakesFailNoCall(t *testing.T) {
 	}
 }
 
+// This script showed a storm of refusals in the client. Only real callers are slowed by their own backlog.
+func TestShortStallsFailNoCallOfCallersThatRetry(t *testing.T) {
+	prepareToSoak(t)
+	script{command: "short-stalls-beside-callers-that-retry.py", fixed: true}.run(t)
+}
+
 func prepareToSoak(t *testing.T) {
 	if os.Getenv("CELLSTONE_SOAK") == "" {
 		t.Skip("it needs a quiet machine: set CELLSTONE_SOAK=1")
