@@ -18,11 +18,16 @@ A table's *fill* is a number that only rises, and is odd while a restore may loa
 A new home gets it with its role. In a fleet it follows from `filled_by` and the count of ended restores, so an end or an abandonment revises no span, and cannot miss a range.
 A group's range leaves to the node which of its tables is meant, and turns away a node whose map is older than its own fill.
 
-The claim has a new phase, `loaded`. The fills end with it, so the inventories' repair can delete, and a repeat after it loads nothing.
+The fills last until the restore ends. An inventory's own books are exempt, because its repair must delete some, and corrects any that come back.
+
+## Wrong guess
+
+I first followed 8602, and gave the claim a phase after the load, in which tables took deletes and a repeat loaded nothing. An independent test destroyed a cell during the inventories' repair, and the repeat
+exited 0 with 496 keys of 1,000 (fix-27). Any time at which a run may be repeated, and may not load, is such a window. So there is none now, and the code is shorter.
 
 ## What it costs
 
 - Clients get `forbidden` for deletes and ttls in the tables that are being loaded. A new code would be clearer, but earlier clients cannot decode one.
-- A restore makes two more decisions, and one more step in each range. A range that was restored has up to six more bytes in each entry.
+- A restore makes one more decision, and one more step in each range. A range that was restored has up to six more bytes in each entry.
 - Until protocol 15 is active there are no fills, and the bug stays.
 - If a lone cell's metadata range goes back to before a restore, and a table's range does not, that range refuses deletes until its table is dropped.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -296,12 +297,18 @@ func TestNoRunOfARestoreBringsBackADeletedKey(t *testing.T) {
 			sh.ok("backup", "abandon")
 			sh.insist("delete", "a", "--table=coupons").has(`{"found": true}`)
 
-			// The first run is overtaken between its load and its end, when a client has spent the coupon.
-			spend := sync.OnceFunc(func() {
+			// The first run is overtaken just before its end. The second must load again, since a cell may have lost keys meanwhile.
+			quiet, loads := backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}}, new(atomic.Bool)
+			overtake := sync.OnceFunc(func() {
+				refusesRemovals()
+				second, err := backup.Plan(t.Context(), sh.tapped(func(s *eval.Step) { loads.CompareAndSwap(false, s.Verb == eval.Load) }), backup.Folder(dir), quiet)
+				sh.must(err)
+				if sh.must(second.Run(t.Context())); !loads.Load() {
+					t.Error("the second run loaded nothing")
+				}
 				sh.ok("delete", "a", "--table=coupons").has(`{"found": true}`)
-				sh.ok("backup", "restore", dir).has(`{"resumed": true}`)
 			})
-			first, err := backup.Plan(t.Context(), slowToEnd{sh.tapped(func(*eval.Step) {}), spend}, backup.Folder(dir), backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+			first, err := backup.Plan(t.Context(), slowToEnd{sh.tapped(func(*eval.Step) {}), overtake}, backup.Folder(dir), quiet)
 			sh.must(err)
 			if err := first.Run(t.Context()); codeOf(err) != "restore_overtaken" {
 				t.Errorf("the first run ended in %v", err)

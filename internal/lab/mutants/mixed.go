@@ -28,7 +28,6 @@ var Mixed = []MixedBug{
 			Story: "a run of a restore that has been overtaken closes a live inventory (ops-3)",
 			edits: []edit{
 				{file: "internal/multicell/backup/inventories.go", old: "held := r.checkClaim(ctx) == nil", new: "held := true"},
-				{file: "internal/multicell/backup/restore.go", old: "held, err := r.claimInForce(ctx)", new: "held, err := Claim{}, error(nil)"},
 			},
 		},
 		Package: "./cmd/cellstone", Search: "TestSeedsOfRestoresThatArePausedKilledAndRepeated/--cells=1",
@@ -38,7 +37,7 @@ var Mixed = []MixedBug{
 		Bug: Bug{
 			Name:  "deletes-during-loads",
 			Story: "a repeated restore brings back a key that a client has deleted (shown-6)",
-			edits: []edit{{file: "internal/storage/eval/fill.go", old: "|| !cmd.MayRemoveKeys():", new: "|| true:"}},
+			edits: []edit{{file: "internal/storage/eval/fill.go", old: "|| !mayRemoveKeys(cmd):", new: "|| true:"}},
 		},
 		Package: "./cmd/cellstone", Search: "TestSeedsOfRestoresThatArePausedKilledAndRepeated/--cells=1",
 		Symptom: `table\d+: the restore has left`,

@@ -16,7 +16,6 @@ type Restores struct {
 	Era    Era    `json:"era,omitempty"`
 
 	Loading bool `json:"loading,omitempty"` // It has disowned the tables' earlier request IDs.
-	Loaded  bool `json:"loaded,omitempty"`  // It has stored every row, and no run may load any again.
 
 	// Run is the number of the latest run of a restore's command. It only rises, and each run overtakes all earlier ones.
 	// A run has no number, and is overtaken only by the restore's end, until release.Protocol15 is active.
@@ -32,7 +31,7 @@ func (r Restores) Present() uint64 { return r.Ended + 1 }
 // Fill returns that of a table, given the number of the last restore that began to load it, or zero. So no table's record has to
 // change when a restore ends.
 func (r Restores) Fill(filledBy uint64) kv.Fill {
-	if filledBy == r.Present() && !r.Loaded {
+	if filledBy == r.Present() {
 		return kv.Fill(2*filledBy - 1)
 	}
 	return kv.Fill(2 * filledBy)
@@ -43,9 +42,6 @@ func mergeRestores(a, b Restores) Restores {
 	if order < 0 {
 		a, b = b, a
 	}
-	if order == 0 {
-		a.Loading, a.Loaded = a.Loading || b.Loading, a.Loaded || b.Loaded
-	}
-	a.Run = max(a.Run, b.Run)
+	a.Loading, a.Run = a.Loading || order == 0 && b.Loading, max(a.Run, b.Run)
 	return a
 }

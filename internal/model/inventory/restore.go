@@ -4,6 +4,9 @@ import "github.com/cellstone/cellstone/internal/model/kv"
 
 // A restore of a backup closes the shards, loads the rows, and ends with a repair. It never replaces a row.
 
+// IsCartOrOwnKey reports whether a key is a cart's row in its shard, or a customer's. No repair could tell that one had been deleted.
+func IsCartOrOwnKey(key []byte) bool { return DescribesCart(key) || isOwnKey(key) }
+
 // A Claim reports whether a run of a restore may still act, by what the fleet says after the call has begun.
 type Claim func() bool
 

@@ -28,9 +28,6 @@ type Claim struct {
 
 	// Loading is set in the claim that is in force once some run has disowned the tables' earlier request IDs.
 	Loading bool `json:"loading,omitempty"`
-
-	// Loaded is set in it once some run has stored every row. The tables then take deletes, so no run loads again.
-	Loaded bool `json:"loaded,omitempty"`
 }
 
 // runsAtOneRank is how many numbers the runs that saw the same Layout choose from. Each takes its own, so that it can ask again.
@@ -116,7 +113,7 @@ func Abandon(ctx context.Context, f Fleet, o Options) (string, error) {
 	layout, err := call(ctx, f, MethodLayout, nil)
 	if err == nil && layout.Restoring == "" && layout.Alone && layout.LastRun != 0 {
 		// A lone cell ends its fills after its claim, so an earlier try may have left them.
-		_, err = call(ctx, f, MethodEndFills, Claim{Backup: "none", Run: layout.LastRun})
+		_, err = call(ctx, f, MethodEndFills, nil)
 	}
 	if err != nil || layout.Restoring == "" {
 		return "", err

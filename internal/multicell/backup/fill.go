@@ -2,11 +2,10 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
-	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -41,37 +40,32 @@ func (r *Restore) beginFills(ctx context.Context) error {
 	return nil
 }
 
-// endFills ends the loading for every run, and returns once all the tables take deletes.
-func (r *Restore) endFills(ctx context.Context) error {
+// awaitEndOfFills follows the end of the restore, which reaches the ranges a moment later. One that is silent learns of it by itself.
+func (r *Restore) awaitEndOfFills(ctx context.Context) {
 	if r.claim.Run == 0 {
-		return nil
+		return
 	}
-	if _, err := call(ctx, r.fleet, MethodEndFills, r.claim); err != nil {
-		return err
-	}
-	if err := r.checkClaim(ctx); err != nil {
-		return err
-	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	parts := r.destinations.partsIn(r.layout)
-	return inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
-		for at := parts[i].Bounds.First; ; {
-			last, err := r.awaitEndOfFill(ctx, parts[i].Table, at)
-			if err != nil || last >= parts[i].Bounds.Last {
+	err := inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
+		for p := parts[i]; ; {
+			reply, err := step(ctx, r.fleet, p, eval.Step{Verb: eval.Confirm}, nil)
+			switch {
+			case adminapi.IsFinal(err):
 				return err
+			case err != nil || reply.Filling:
+				if err := sleep(ctx, retryAfter); err != nil {
+					return err
+				}
+			case reply.Last >= p.Bounds.Last:
+				return nil
+			default:
+				p.Bounds.First = reply.Last + 1
 			}
-			at = last + 1
 		}
 	})
-}
-
-// awaitEndOfFill waits for the range at a position, and returns its last.
-func (r *Restore) awaitEndOfFill(ctx context.Context, table string, at keyspace.Position) (keyspace.Position, error) {
-	_, reply, err := r.attemptAt(ctx, table, at, func(ctx context.Context, p Part) (StepReply, error) {
-		reply, err := step(ctx, r.fleet, p, eval.Step{Verb: eval.Confirm}, nil)
-		if err == nil && reply.Filling {
-			err = errors.New("the range still refuses deletes")
-		}
-		return reply, err
-	})
-	return reply.Last, err
+	if err != nil {
+		r.options.Notice("The restore has ended, but some ranges may refuse deletes for a moment more.")
+	}
 }

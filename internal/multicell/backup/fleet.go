@@ -34,7 +34,7 @@ var (
 	MethodTakeClaim      = adminapi.Declare[Claim, adminapi.None]("restore-take", adminapi.NeedAdmin).Internal()  // The first, for whoever means to abandon it.
 	MethodBeginLoading   = adminapi.Declare[Claim, adminapi.None]("restore-load", adminapi.NeedAdmin).Internal()
 	MethodBeginFills     = adminapi.Declare[FillRequest, adminapi.None]("restore-fill", adminapi.NeedAdmin).Internal()
-	MethodEndFills       = adminapi.Declare[Claim, adminapi.None]("restore-loaded", adminapi.NeedAdmin).Internal()
+	MethodEndFills       = adminapi.Declare[adminapi.None, adminapi.None]("restore-end-fills", adminapi.NeedAdmin).Internal() // In a lone cell that has no claim.
 	MethodEndRestore     = adminapi.Declare[Claim, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 	MethodAbandonRestore = adminapi.Declare[Claim, adminapi.None]("restore-abandon", adminapi.NeedAdmin).Internal().Logged("backup abandon")
 

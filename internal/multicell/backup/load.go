@@ -54,6 +54,17 @@ type loading struct {
 // A home also loses rows if an operator trusts a disk that was behind, or puts disks back. That does not show in the
 // layout, so a sample of each file's rows is read back as well.
 func (r *Restore) loadAll(ctx context.Context) error {
+	layout, err := call(ctx, r.fleet, MethodLayout, nil)
+	if err != nil {
+		return err
+	}
+	r.layout = layout
+	if r.destinations, err = r.destinationsIn(layout); err != nil {
+		return err
+	}
+	if err := r.beginFills(ctx); err != nil {
+		return err
+	}
 	if err := r.disownIDsOnce(ctx); err != nil {
 		return err
 	}

@@ -247,6 +247,7 @@ func (r *Restore) Run(ctx context.Context) error {
 	}
 	switch {
 	case err == nil:
+		r.awaitEndOfFills(ctx)
 		return nil
 	case !hasCode(err, CodeOvertaken):
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
@@ -259,10 +260,10 @@ func (r *Restore) Run(ctx context.Context) error {
 func (r *Restore) fill(ctx context.Context) error {
 	err := r.createTables(ctx)
 	if err == nil {
-		err = r.loadUnlessLoaded(ctx)
+		err = r.eachInventory(ctx, Inventories.Close)
 	}
 	if err == nil {
-		err = r.endFills(ctx)
+		err = r.loadAll(ctx)
 	}
 	if err == nil {
 		err = r.eachInventory(ctx, Inventories.Repair)
@@ -278,26 +279,6 @@ func (r *Restore) fill(ctx context.Context) error {
 		return ErrEnded
 	}
 	return err
-}
-
-func (r *Restore) loadUnlessLoaded(ctx context.Context) error {
-	held, err := r.claimInForce(ctx)
-	if err == nil && !held.Loaded {
-		err = r.eachInventory(ctx, Inventories.Close)
-	}
-	if err == nil {
-		r.layout, err = call(ctx, r.fleet, MethodLayout, nil)
-	}
-	if err == nil {
-		r.destinations, err = r.destinationsIn(r.layout)
-	}
-	if err != nil || held.Loaded {
-		return err
-	}
-	if err := r.beginFills(ctx); err != nil {
-		return err
-	}
-	return r.loadAll(ctx)
 }
 
 func (r *Restore) createTables(ctx context.Context) error {

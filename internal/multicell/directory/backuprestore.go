@@ -13,7 +13,6 @@ const (
 	MethodRestores     = "restores"      // It takes nothing.
 	MethodBeginLoading = "begin-loading" // It takes a fleet.Restores, and does nothing unless that one is under way.
 	MethodBeginFills   = "begin-fills"   // It takes Fills, and does nothing unless that run has the claim.
-	MethodEndFills     = "end-fills"     // Likewise, but it takes a fleet.Restores.
 	MethodBeginRestore = "begin-restore" // It takes a fleet.Restores, and does nothing unless so many have ended, and no other or later run is under way.
 	MethodEndRestore   = "end-restore"   // It takes a backup's ID, and does nothing unless that one is under way.
 	MethodEndRun       = "end-run"       // The same, but it takes a fleet.Restores, and does nothing if a later run has begun.
@@ -83,16 +82,6 @@ func (d *draft) beginFills(req Fills) (fleet.Restores, error) {
 		d.tell("the restore of backup "+held.Backup+" has closed tables to deletes", fleet.Span{})
 	}
 	return held, nil
-}
-
-func (d *draft) endFills(req fleet.Restores) (fleet.Restores, error) {
-	held, err := d.restores(struct{}{})
-	if err != nil || req.Run == 0 || !held.Allows(req.Run) || held.Loaded {
-		return held, err
-	}
-	d.Map.Restores.Loaded = true
-	d.tell("the restore of backup "+held.Backup+" has stored every key", fleet.Span{})
-	return d.Map.Restores, nil
 }
 
 func (d *draft) endRestore(backup string) (fleet.Restores, error) {

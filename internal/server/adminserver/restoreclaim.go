@@ -19,7 +19,6 @@ import (
 var (
 	restoringKey = []byte("{restore}backup")
 	loadingKey   = []byte("{restore}loading") // See backup.Claim.Loading.
-	loadedKey    = []byte("{restore}loaded")  // See backup.Claim.Loaded.
 	restoredKey  = []byte("{restore}last")
 	runKey       = []byte("{restore}run") // See backup.Claim.Run.
 )
@@ -48,11 +47,11 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 		}
 	}
 	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey}, kv.Op{Kind: kv.Get, Key: loadingKey},
-		kv.Op{Kind: kv.Get, Key: runKey}, kv.Op{Kind: kv.Get, Key: loadedKey})
+		kv.Op{Kind: kv.Get, Key: runKey})
 	if err != nil {
 		return held, err
 	}
-	held.Backup, held.Loading, held.Loaded = string(result.Items[0].Value), result.Items[2].Found, result.Items[4].Found
+	held.Backup, held.Loading = string(result.Items[0].Value), result.Items[2].Found
 	if last := result.Items[1]; last.Found && d.alone() {
 		held.LastRestored = last.Version
 	}
@@ -63,7 +62,7 @@ func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) 
 }
 
 func claimOf(r fleet.Restores) backup.Claim {
-	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended), Loading: r.Loading, Loaded: r.Loaded, Run: r.Run}
+	return backup.Claim{Backup: r.Backup, LastRestored: kv.Version(r.Ended), Loading: r.Loading, Run: r.Run}
 }
 
 func restoresOf(c backup.Claim) fleet.Restores {
@@ -149,14 +148,10 @@ func (d *Server) beginLoading(ctx context.Context, req backup.Claim) (none admin
 		_, err = direct[fleet.Restores](ctx, d, actor.Timeout, directory.MethodBeginLoading, restoresOf(req))
 		return none, err
 	}
-	return none, d.putUnderClaim(ctx, req, loadingKey)
-}
-
-func (d *Server) putUnderClaim(ctx context.Context, c backup.Claim, key []byte) error {
-	_, err := d.onRestoreRows(ctx, append(noLaterRun(c), noneEndedSince(c),
-		kv.Op{Kind: kv.Check, Key: restoringKey, If: isRestoring(c)},
-		kv.Op{Kind: kv.Put, Key: key})...)
-	return err
+	_, err = d.onRestoreRows(ctx, append(noLaterRun(req), noneEndedSince(req),
+		kv.Op{Kind: kv.Check, Key: restoringKey, If: isRestoring(req)},
+		kv.Op{Kind: kv.Put, Key: loadingKey})...)
+	return none, err
 }
 
 // beginFills changes nothing unless the claim is still in force.
@@ -171,14 +166,8 @@ func (d *Server) beginFills(ctx context.Context, req backup.FillRequest) (none a
 	return none, err
 }
 
-// endFills changes nothing unless the claim is still in force.
-func (d *Server) endFills(ctx context.Context, req backup.Claim) (none adminapi.None, err error) {
-	if err = checkClaim(req); err != nil || req.Run == 0 {
-		return none, err
-	}
-	if !d.alone() {
-		_, err = direct[fleet.Restores](ctx, d, directory.RestoreTimeout, directory.MethodEndFills, restoresOf(req))
-	} else if err = d.putUnderClaim(ctx, req, loadedKey); err == nil {
+func (d *Server) endFills(ctx context.Context, _ adminapi.None) (none adminapi.None, err error) {
+	if d.alone() {
 		_, err = d.endIdleFills(ctx)
 	}
 	return none, err
@@ -187,7 +176,7 @@ func (d *Server) endFills(ctx context.Context, req backup.Claim) (none adminapi.
 // endIdleFills ends the fills of a cell that stands alone, unless some run may still load. It returns the claim in force.
 func (d *Server) endIdleFills(ctx context.Context) (backup.Claim, error) {
 	held, err := d.readRestores(ctx)
-	if err == nil && held.Run != 0 && (held.Backup == "" || held.Loaded) {
+	if err == nil && held.Run != 0 && held.Backup == "" {
 		err = d.cfg.Cell.SetFills(ctx, held.Run+1, nil)
 	}
 	return held, err
@@ -223,7 +212,6 @@ func (d *Server) tryEnd(ctx context.Context, req backup.Claim) (backup.Claim, er
 	_, err := d.onRestoreRows(ctx, append(noLaterRun(req),
 		kv.Op{Kind: kv.Delete, Key: restoringKey, If: isRestoring(req)},
 		kv.Op{Kind: kv.Delete, Key: loadingKey},
-		kv.Op{Kind: kv.Delete, Key: loadedKey},
 		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})...)
 	if err != nil {
 		return req, err

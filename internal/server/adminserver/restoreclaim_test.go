@@ -19,7 +19,7 @@ import (
 func TestAFleetCountsEndedRestoresByItsMapAndNotByAnOldRow(t *testing.T) {
 	do := func(_ context.Context, _ string, cmd kv.Command) kv.Result {
 		if bytes.Equal(cmd.Ops[0].Key, restoringKey) {
-			return kv.Result{Items: []kv.Item{{Found: true, Value: []byte("unfinished")}, {Found: true, Version: 77}, {}, {}, {}}}
+			return kv.Result{Items: []kv.Item{{Found: true, Value: []byte("unfinished")}, {Found: true, Version: 77}, {}, {}}}
 		}
 		return kv.Result{Items: []kv.Item{{Value: []byte(`{"body": {}}`)}}}
 	}

@@ -37,6 +37,18 @@ func TestARangeTakesEitherLoadsOrDeletes(t *testing.T) {
 	}
 }
 
+func TestAShardThatIsBeingFilledCanBeRepairedAndKeepsItsCarts(t *testing.T) {
+	r := newHome(t)
+	r.assignFill(1)
+	for row, want := range map[string]kv.Code{"due/1/a": kv.OK, "repairing/mug": kv.OK, "cart/a": kv.Forbidden, "own/ann/payment": kv.Forbidden} {
+		cmd := command(kv.Op{Kind: kv.Delete, Key: []byte("{east/0}/" + row)})
+		cmd.OfInventory = true
+		if got := r.batch(cmd)[0].Code; got != want {
+			t.Errorf("a delete of %s got %v", row, got)
+		}
+	}
+}
+
 func TestAGroupThatIsBeingFilledTakesOtherTablesDeletesFromANodeThatKnowsOfIt(t *testing.T) {
 	r := newHome(t)
 	r.assignFill(3)
