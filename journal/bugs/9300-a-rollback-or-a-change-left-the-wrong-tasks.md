@@ -21,3 +21,4 @@ Scaling down during an update with no surge had the same effect, if it kept just
 | --- | --- | --- | --- | --- |
 | fix-21, which the fix caused | A rollback to more and larger tasks, with no room, stopped every task whatever `update.parallel` said. | The tasks that it brought back were excused as stranded. They were excused already, so the credit went to those that it had stopped. | The credit is gone. | `TestARollbackThatFindsNoRoomStopsOnlyAsManyAsAnUpdateWould` |
 | fix-24 | Raising the count of an update at its canary, from 2 to 3, stopped five of the old release's eight tasks. | Any change of the count ended the leftover tasks. | Only a `job scale` that does not grow the service does. | `TestAnotherCountAtACanaryLeavesTheOldTasksRunning` |
+| fix-25, which the fix caused | An update that was scaled down to fit waited for ever for the room of its own stand-in. | Only leftover tasks gave way. | Stand-ins do too, if the update has no surge and another task serves. | `TestAnUpdateThatIsScaledDownToFitEnds` |

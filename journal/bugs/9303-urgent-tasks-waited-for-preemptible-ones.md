@@ -18,3 +18,6 @@ For tasks-9, to leave out the tasks that have never run was not enough: after a 
 
 The cost is known-62's: a preemptible task gets 10 s in place of its whole grace when it yields to a lost task, and may be stopped although another cell had free room.
 A lost preemptible task is still promised no time, and a limited team's lost task must still bid for its quota in another cell.
+
+An independent test found that the fix of user-3 had caused fix-26: a job that could get its quota from a preemptible service, but had no room, held up its team's other tasks for good, though nothing was stopped for it.
+Such a line now holds them up only once tasks are being stopped. `TestATaskWithNoRoomToPreemptForHoldsUpNoOtherOfItsTeam` shows that.

@@ -174,3 +174,13 @@ func TestAFailedCellThatIsAHomeAgainCountsForQuotas(t *testing.T) {
 	s.publish()
 	s.expectStarts(t, 1, "pass 10s", s.search("east", "b", 4), "pass 10s")
 }
+
+func TestATaskWithNoRoomToPreemptForHoldsUpNoOtherOfItsTeam(t *testing.T) {
+	for _, home := range []string{"east", "west"} {
+		s := withQuota(t, 2, "east west")
+		s.policy.Quotas = map[string]job.Quota{"search": {CPU: new(3 * job.Core / 2)}}
+		s.expectStarts(t, 1, s.filler(home, "service", 1), "pass 5s")
+		s.expectStarts(t, 0, "run name: large, team: search, priority: 90, cpu: 1, pool: checkout, command: [serve]", "pass 10s") // No node works for that pool.
+		s.expect(t, "small/0 starts", "run name: small, team: search, cpu: 0.5, command: [serve]", "pass 5s")
+	}
+}

@@ -283,3 +283,12 @@ func TestAnotherCountAtACanaryLeavesTheOldTasksRunning(t *testing.T) {
 		s.expectUpdated(t)
 	}
 }
+
+func TestAnUpdateThatIsScaledDownToFitEnds(t *testing.T) {
+	const shape = "count: 4, update: {parallel: 2}, command: [serve], cpu: "
+	s := newStory(t, "found 1 east", web(shape+"0.25"), "pass 5s", web(shape+"0.5"), "pass 5s", "scale web 2")
+	if least := s.leastHealthy(30 * time.Second); least != 1 {
+		t.Errorf("%d tasks were healthy", least)
+	}
+	s.expectUpdated(t)
+}

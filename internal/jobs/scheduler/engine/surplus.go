@@ -116,9 +116,20 @@ func (j *Job) recount(count, keepBelow int) {
 	j.Spec.Count = count
 }
 
-// releaseSurplus stops the stand-ins that are no longer needed, and the leftover tasks that are in the new version's way.
+// releaseSurplus stops the stand-ins that are no longer needed, and the surplus tasks that are in the new version's way.
 func (p *part) releaseSurplus(j *Job, s survey) {
-	if idle := p.idleStandIns(s); len(idle) > 0 {
+	// Without a surge, the update may take tasks out of service. But no stand-in gives way while no other task serves.
+	standInsYield := len(s.standIns) > 0 && j.Spec.Update.Surge == 0 && slices.ContainsFunc(s.own, p.healthyForLong)
+	waiting, yielding := countWithNoRoom(s.replacing)+countWithNoRoom(s.extra), 0
+	switch {
+	case !p.cramped.due(p.shard.board.now, waiting > 0 && (j.Leftover > 0 || standInsYield)):
+	case j.Leftover > 0:
+		each := (j.Leftover - 1) / max(j.Spec.Count, 1) // The leftover tasks for each that stays, rounded up.
+		j.leaveOver(j.Leftover-waiting*each, j.Spec.Count)
+	default:
+		yielding = waiting
+	}
+	if idle := p.idleStandIns(s, yielding); len(idle) > 0 {
 		isIdle := func(index int) bool { _, found := slices.BinarySearch(idle, index); return found }
 		j.StandIns = slices.DeleteFunc(slices.Clone(j.StandIns), isIdle)
 		j.Older = slices.Clone(j.Older)
@@ -127,16 +138,11 @@ func (p *part) releaseSurplus(j *Job, s survey) {
 		}
 		j.roll(j.Updated, nil)
 	}
-	waiting := countWithNoRoom(s.replacing) + countWithNoRoom(s.extra)
-	if p.cramped.due(p.shard.board.now, waiting > 0 && j.Leftover > 0) {
-		each := (j.Leftover - 1) / max(j.Spec.Count, 1) // The leftover tasks for each that stays, rounded up.
-		j.leaveOver(j.Leftover-waiting*each, j.Spec.Count)
-	}
 }
 
-// idleStandIns returns their indices in order. One whose state is unknown may be serving.
-func (p *part) idleStandIns(s survey) (idle []int) {
-	needed := -len(slices.DeleteFunc(slices.Clone(s.extra), p.unsettled))
+// idleStandIns returns their indices in order, with some more that must yield their room. One whose state is unknown may be serving.
+func (p *part) idleStandIns(s survey, yielding int) (idle []int) {
+	needed := -yielding - len(slices.DeleteFunc(slices.Clone(s.extra), p.unsettled))
 	for _, t := range s.own {
 		needed += oneIf(!neverHadRoom(t) && (!p.healthyForLong(t) || t.Version != p.versionFor(t.Index).digest))
 	}

@@ -165,7 +165,7 @@ func (b *Board) outOfQuota(l *line) bool {
 	case !t.limited():
 		return false
 	case t.atQuota:
-	case !covers(minus(t.quota.Limit(), plus(t.services, t.elsewhere.Services)), l.Needs) && !covers(t.within(l), l.Needs):
+	case !covers(minus(t.quota.Limit(), plus(t.services, t.elsewhere.Services)), l.Needs):
 		b.waitsForQuota = true
 	case t.waits == 0 && (!covers(t.left(), l.Needs) || l.urgency()+1 < t.elsewhere.Waits):
 		t.waits, t.atQuota, b.waitsForQuota = l.urgency()+1, true, true

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // A preemptible task gives up its team's quota to a more urgent task of that team, as it would give up its room. The urgent
@@ -33,7 +34,11 @@ func (m byPriority) below(urgency int) (sum job.Resources) {
 
 // within returns how much of the quota a line could have, if the team's less urgent preemptible tasks were stopped.
 func (t *team) within(l *line) job.Resources {
-	return plus(t.left(), plus(t.preemptible.below(l.urgency()), t.elsewhere.Preemptible.below(l.urgency())))
+	within := plus(t.left(), t.preemptible.below(l.urgency()))
+	if release.IsActive(release.Protocol15) { // Till then, no other cell can be asked.
+		within = plus(within, t.elsewhere.Preemptible.below(l.urgency()))
+	}
+	return within
 }
 
 // A Shortfall is quota that a job needs of its team's preemptible tasks below an urgency.
@@ -50,9 +55,10 @@ type Shortfall struct {
 // so that it may go to a cell that has some. Of the team's lines it serves the first, and all those of checkout.
 func (p *pass) freeQuota(l *line) (stuck bool) {
 	b, t := p.board, l.team
-	first := t.waits == l.urgency()+1 && t.shortfall.Team == ""
+	// With no line waiting yet, this one is kept out by services. It holds up later lines only once tasks are stopped for it.
+	inTurn := t.waits == 0 || t.atQuota && (l.ForCheckout() || t.waits == l.urgency()+1 && t.shortfall.Team == "")
 	outranked := l.urgency()+1 < t.elsewhere.Waits // Whatever it freed would go to another cell.
-	if !t.atQuota || l.resting || outranked || !first && !l.ForCheckout() || t.within(l) == t.left() {
+	if !inTurn || l.resting || outranked || t.within(l) == t.left() {
 		return false
 	}
 	tasks := min(len(l.tasks), timesIn(minus(t.within(l), t.wanted), l.Needs))
@@ -70,6 +76,7 @@ func (p *pass) freeQuota(l *line) (stuck bool) {
 		l.noteShortage(b.now)
 		return true
 	}
+	t.waits, t.atQuota = max(t.waits, l.urgency()+1), true
 	t.wanted = plus(t.wanted, times(l.Needs, fitted))
 	t.shortfall = Shortfall{Team: l.Team, Job: l.tasks[0].part.name(), Below: l.urgency(), Hurried: l.inAHurry()}
 	t.shortfall.lacks = b.shed(t.shortfall, minus(t.wanted, t.left()))
