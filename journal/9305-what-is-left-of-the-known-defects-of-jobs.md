@@ -5,7 +5,9 @@
 
 ## No fix exists
 
-A second reader has checked these three, and refused two more, which are now in the table below.
+One reader accepted these three, and refused two more, which are now in the table below. A second accepted only the frozen machine, so **the other two count as open**.
+That of records-19 does not show why a silent cell that returns, and reaches the home, must go on running the task. And known-27's 3 s is a setting of the cache, which could be lower.
+That reader also noted that known-49 has a second case, a node that hears nobody in its first 2 s, which nothing here covers.
 
 **records-19: both copies of a job are restored while its task's cell is silent.** Take two histories. In one, the job passed a task to cell C after the backup was made. In the other it did not, and C has died.
 After the restore, all that the home can read or hear is the same in both. In the second it must start the task, since a lost task runs again and a dead cell holds up no other. So it starts it in the first too.

@@ -13,3 +13,5 @@ A submission asks about each job that it waits for anyway, so it now stores whic
 
 The same test suspected that running a schedule's file again holds up its dependents, and it did: the new row had no outcome until its next time, which for a nightly job is a day later.
 A schedule that takes the place of a live one now answers by the runs of that one.
+
+A later reading found one more way: a run that outlasted 50 of its times left the history as it ended. The last run that ran is now always kept (`TestAJobFailsWithARunThatOutlastedMoreTimesThanTheHistoryHas`).

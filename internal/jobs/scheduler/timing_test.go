@@ -114,3 +114,10 @@ func TestJobsThatWaitCostOneQuestionForEachThatTheyName(t *testing.T) {
 	}
 	s.expect(t, "report-49: succeeded", "pass 2m", "status report-49")
 }
+
+func TestAJobFailsWithARunThatOutlastedMoreTimesThanTheHistoryHas(t *testing.T) {
+	s := newStory(t, "found 1 east west", "run name: extract, "+everyMinute+", overlap: wait}, time_limit: 1h, command: [work, 9h]", "pass 70s",
+		"run name: load, after: extract, command: [work, 1s]", "turn-clocks 55m", "pass 5s", "cut west", "cut east", "turn-clocks 5m", "pass 10s", "heal west", "heal east", "pass 15s")
+	s.expect(t, "00:01:00 failed", "history extract")
+	s.expect(t, "it waited for job extract, which has failed", "status load")
+}

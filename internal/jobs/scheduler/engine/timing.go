@@ -202,9 +202,17 @@ func (p *part) noteRuns(j Job, runs []pastRun) {
 	p.revise(j)
 }
 
+// setRuns keeps the last that ran, however many times were passed over meanwhile, since jobs may wait for its outcome.
 func (p *part) setRuns(runs []pastRun) {
 	slices.SortStableFunc(runs, func(a, b pastRun) int { return cmp.Compare(a.Scheduled, b.Scheduled) })
-	p.Runs = runs[max(0, len(runs)-maxRuns):]
+	first := max(0, len(runs)-maxRuns)
+	for i, r := range slices.Backward(runs) {
+		if r.State != adminapi.Skipped && r.State != adminapi.Missed {
+			runs[first] = runs[min(i, first)]
+			break
+		}
+	}
+	p.Runs = runs[first:]
 }
 
 // keepLastRun is for a job that another is about to replace.
