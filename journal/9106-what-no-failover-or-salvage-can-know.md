@@ -5,6 +5,16 @@
 An independent reading of the manual and the journal listed the losses and wrong answers that they admit. This goes through those of failovers, restores of cells, keepers and salvages.
 Each argument gives two histories that look the same to everybody who must act, and that need opposite acts.
 
+Two others have read them. The stricter reading found:
+
+| Id | Verdict |
+| --- | --- |
+| known-4, known-6 | They hold. |
+| known-3 | **Not shown for three or more cells.** The directory could first store the change in another cell, as it does an adoption. Open. |
+| known-7 | No proof. Open. |
+| known-9 | It holds only once the overwrites exceed the disk, and a home gives up at `--backlog-size`. Open in between. |
+| known-18 | **Not shown.** A home might record which intervals of versions it has had. Open. |
+
 ## Fixed
 
 | Id | Where |
