@@ -8,7 +8,7 @@
 ## The fix
 
 A write is taken only if the standby or the keeper has shown that it had the whole span, as of the limit before that write arrived.
-A standby's pulls always said so. A keeper's now do too (`Keep.Whole`). If the last word is too old, the leader wakes both, and holds the write for up to 2 s, or half its timeout.
+A standby's pulls always said so. A keeper's now do too (`Keep.Whole`). If the last word is too old, the leader wakes both, and holds the write for up to 2 s, or half its timeout. Writes that wait together go by the most patient.
 
 What the first attempt lacked:
 

@@ -354,3 +354,22 @@ func TestStoryAKeeperSaysWhenItCannotReachItsHome(t *testing.T) {
 		sc.expect("it followed again", func() bool { return !sc.logReport(keeper).Stalled })
 	})
 }
+
+func TestStoryAHastyWriteHasNoPatientOneRefusedForALagLimit(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.shoppers.running = false
+		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(100))})
+		sc.settle()
+		for range 5 {
+			sc.wait(sc.around(2*time.Second, 4*time.Second))
+			var answers []kv.Code
+			hasty, patient := sc.write(), sc.write()
+			leader := sc.home.leaderOf(sc.home.rangeAt(sc.span().Home.Table, patient.cmd.Position()))
+			hasty.cmd.Timeout, patient.cmd.Timeout = 10*ms, 4*time.Second
+			hasty.present(sc.span().Home, leader, func(kv.Result) {})
+			patient.present(sc.span().Home, leader, func(r kv.Result) { answers = append(answers, r.Code) })
+			sc.wait(3 * time.Second)
+			sc.must(slices.Equal(answers, []kv.Code{kv.OK}), "the patient write was answered %v", answers)
+		}
+	})
+}

@@ -214,3 +214,17 @@ func TestStoryANewCellsShardReopensByItselfThoughItsHomeDiesAsItBegins(t *testin
 		panic(stopped{})
 	})
 }
+
+func TestStoryANewShardGetsASettingThatChangedAfterItsFirstWrite(t *testing.T) {
+	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+		withTimeout := func(cmd kv.Command) kv.Command { cmd.Timeout = 5 * time.Second; return cmd }
+		shard := inventory.Shard{Cell: "south-1"}
+		for _, layout := range []inventory.Layout{{}, {Durable: true, Generation: 5}, {Durable: true, Generation: 7}} {
+			result := sh.driver().Exec(inventory.Carts, withTimeout(layout.FirstWrite(shard)))
+			sh.must(result.Code == kv.OK, "for %+v, the write gives %v", layout, result.Code)
+		}
+		late := sh.driver().Exec(inventory.Carts, withTimeout(inventory.Layout{Durable: true, Generation: 5}.FirstWrite(shard)))
+		sh.must(late.Code == kv.ConditionFailed, "a late write gives %v", late.Code)
+		panic(stopped{})
+	})
+}

@@ -5,14 +5,14 @@ import "github.com/cellstone/cellstone/internal/model/kv"
 // A new cell's shard gets its first rows before any layout has it. It is then durable from its first order on, and a caller
 // whose layout is out of date can tell that it exists. See journal/bugs/9104-corners-that-earlier-fixes-left.md.
 
-// FirstWrite returns the command that gives a shard those rows. Its condition fails if it has them. The shard must be unused.
+// FirstWrite returns the command that gives a shard those rows. It may be repeated, and lowers neither. The shard must be unused.
 func (l Layout) FirstWrite(shard Shard) kv.Command {
-	ops := []kv.Op{put(shard.key(rowOpen), decimal(0))} // A missing row means the same.
-	if l.Durable {
-		ops = append(ops, put(shard.key(rowDurable), decimal(int64(l.Generation))))
+	set := func(row string, to uint64) kv.Op {
+		return kv.Op{Kind: kv.Put, Key: shard.key(row), Value: decimal(int64(to)), If: kv.Condition{Test: kv.IfBelow, Version: kv.Version(to + 1)}}
 	}
-	for i := range ops {
-		ops[i].If = hasVersion(0)
+	ops := []kv.Op{set(rowOpen, 0)} // A missing row means the same.
+	if l.Durable {
+		ops = append(ops, set(rowDurable, l.Generation))
 	}
 	return kv.Command{Ops: ops, WaitRemote: l.Durable, OfInventory: true}
 }

@@ -122,15 +122,17 @@ func (t *leaderState) judgeLag() (done bool) {
 	if r.state.Meta.Span.Role.LagLimit == 0 {
 		return true
 	}
-	awaited, doubted, until := false, false, r.now()+eval.LagPatience
+	awaited, doubted, until := false, false, time.Duration(0)
 	for _, req := range w.waiting[:w.asked] {
 		verdict := eval.AwaitsWord
 		if t.eval != nil {
 			verdict = t.eval.JudgeLag(&req.Command, r.now()-req.arrived, r.env.Host.Time())
 		}
 		req.Command.Lagging = verdict != eval.WithinLimit && !req.Command.OfInventory
-		awaited, doubted = awaited || req.Command.Lagging && verdict == eval.AwaitsWord, doubted || req.Command.Lagging
-		until = min(until, req.arrived+min(eval.LagPatience, cmp.Or(req.Command.Timeout/2, eval.LagPatience))) // Its sender must get the refusal.
+		if doubted = doubted || req.Command.Lagging; req.Command.Lagging && verdict == eval.AwaitsWord {
+			// Half its timeout leaves its sender the time to get a refusal. But no hasty write has a patient one refused.
+			awaited, until = true, max(until, req.arrived+min(eval.LagPatience, cmp.Or(req.Command.Timeout/2, eval.LagPatience)))
+		}
 	}
 	if doubted && !w.woke {
 		w.woke = true
