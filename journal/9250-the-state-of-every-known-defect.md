@@ -96,3 +96,16 @@ Nobody else has read these yet.
 - **known-8, a log's end.** A last batch that fails its checksum was either torn before its sync, or damaged after it. Only a later sync could say which, and then that one is the last. So the peers must say, and a vouch is the choice to go on without them.
 - **known-19.** Two writes that share no client and no range exchange no message. Only their ranges' clocks can order them, unless each write waits out the error between those.
 - **known-53.** A client whose only contact is the removed node sees what it would see if that node were still a member, and cut off from the signers. A member must serve then, until its certificate ends. `--cert-lifetime` sets that time.
+
+## The searches that mix features
+
+Each bug was put back into today's code, as `internal/lab/mutants/mixed.go` has it. The searches themselves do not build on a70e083e.
+
+| Bug | Search | First seed that finds it |
+| --- | --- | --- |
+| ops-7 | `TestHastyGrowthSeeds` | 13 |
+| ops-3 | `TestSeedsOfRestoresThatArePausedKilledAndRepeated` | 13 |
+| shown-6 | The same, which now deletes keys between its runs | 16 |
+| api-1 | `TestTenantSeeds` | 7 |
+| api-7 | `TestSeeds` of `inventorysim` | 7, as a hold that was written and then called refused |
+| tasks-15 | `TestCommandsDuringMovesRunNoTaskTwice` | 0, and 3 of the first 16 |

@@ -255,6 +255,9 @@ func (d readerDriver) Exec(table inventory.Table, cmd kv.Command) kv.Result {
 func TestARepairByAReaderIsRefused(t *testing.T) {
 	tell(t, twoCells, func(st story) {
 		st.stock("mug", 10)
-		st.requireCode(inventory.Rejected, errorIn(st.inv.Repair(readerDriver{st.driver()}, st.driver().list, false)))
+		alone := twoCells
+		alone.NoStandby = true // With standbys, the repair's probe of those is refused first.
+		inv := inventory.New(func() inventory.Layout { return alone })
+		st.requireCode(inventory.Rejected, errorIn(inv.Repair(readerDriver{st.driver()}, st.driver().list, false)))
 	})
 }

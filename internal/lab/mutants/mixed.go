@@ -70,8 +70,8 @@ var Mixed = []MixedBug{
 				{file: "internal/jobs/scheduler/engine/handoff.go", old: "if t.Stopping { // An earlier", new: "if false { // An earlier"},
 			},
 		},
-		Package: "./internal/jobs/scheduler", Search: "TestCommandsDuringMovesRunNoTaskTwice", Args: []string{"-seeds=25"},
-		Symptom: `twice`,
+		Package: "./internal/jobs/scheduler", Search: "TestCommandsDuringMovesRunNoTaskTwice",
+		Symptom: `starts on \w+ with epoch \d+, beside or after`,
 	},
 }
 
