@@ -17,3 +17,14 @@ A page that stopped halfway first listed only the rest of itself. The next then 
 
 **Cost.** Each page waits for a goroutine, and each row is looked up twice. **What remains:** the loop still seeks in the expiry index, reads a purge's first block and searches a feed for what to trim. Each is a few reads, and is followed by that rest.
 A repeated scan still reads the keys that were written into its dead stretch.
+
+## At 50,000 expiries a second, they come later
+
+`BenchmarkExpiry` with `-expiry-time 10s`, on 32 cores, with the two programs in turn. The later one also has others' changes of that hour. The host withheld much CPU time in the first two pairs, and little in the third.
+
+| Seconds until an expiry reaches the feed | Median | Worst |
+| --- | --- | --- |
+| Before | 0.27, 1.10, 0.21 | 4.7, 2.4, 0.6 |
+| After | 1.85, 1.98, 0.54 | 7.2, 12.6, 1.6 |
+
+CPU time for each key did not clearly change. The likely cause is that a fetch begins only when the rest after the last page has ended. Commit 7b9cf9c1 begins it at once. It has been neither measured nor simulated, and so is not in use.
