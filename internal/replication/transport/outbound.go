@@ -56,6 +56,9 @@ const (
 	// lossEvidence is how long a connection must stay stalled after another has overtaken it, to show packet loss.
 	lossEvidence = 50 * time.Millisecond
 
+	// usualTimeout is the least that TCP waits before it resends unasked.
+	usualTimeout = 200 * time.Millisecond
+
 	// lossMemory is how long such evidence counts, and how long a free connection is kept.
 	lossMemory = 10 * time.Second
 
@@ -118,6 +121,7 @@ type outbound struct {
 	roundTripAt time.Time     // When it was last revised.
 	rate        float64       // About the highest of late, in bytes a second.
 	lossyUntil  time.Time
+	sparedAt    time.Time // When stallOf last found a loss.
 }
 
 // An outConn is one connection of an outbound. All but its first two fields are guarded by the outbound's mu.
@@ -395,7 +399,7 @@ func (o *outbound) acknowledge(c *outConn, now time.Time) (hidden time.Duration,
 	}
 	c.inFlight -= p.bytes
 	if !c.overtakenAt.IsZero() {
-		hidden = now.Sub(p.sent)
+		hidden = o.stallOf(c, now.Sub(p.sent), now)
 		c.overtakenAt = time.Time{}
 		c.overtakenBytes = 0
 	}
@@ -404,7 +408,7 @@ func (o *outbound) acknowledge(c *outConn, now time.Time) (hidden time.Duration,
 	}
 	o.forget(p.next)
 	if now.Sub(c.repairedAt) >= time.Second {
-		c.repaired, c.repairedAt = tcpStateOf(c.conn).repaired, now
+		c.repaired, c.repairedAt = o.link.mesh.tcpStateOf(c.conn).repaired, now
 	}
 	if !p.sent.Before(o.latestReturned) {
 		o.noteProgress(p, now)
@@ -413,6 +417,20 @@ func (o *outbound) acknowledge(c *outConn, now time.Time) (hidden time.Duration,
 		signal(o.changed) // This connection may be free now, or the next ping may be due sooner than the last was.
 	}
 	return hidden, true
+}
+
+// stallOf returns how long a client's connection would have stalled, where c has for some time. If c was spared TCP's
+// usual timeout, the node must still learn that its link loses packets, and so must the conversation.
+func (o *outbound) stallOf(c *outConn, took time.Duration, now time.Time) time.Duration {
+	if o.parts == nil || o.queue.stands || took < o.queue.lateAfter() || now.Sub(o.sparedAt) < lossEvidence {
+		return took
+	}
+	before := c.repaired
+	if c.repaired, c.repairedAt = o.link.mesh.tcpStateOf(c.conn).repaired, now; c.repaired <= before {
+		return took
+	}
+	o.sparedAt, o.lossyUntil = now, now.Add(lossMemory)
+	return max(took, usualTimeout)
 }
 
 // noteProgress takes a ping that has come back before any later one. It may acknowledge nothing new, but it shows that
@@ -448,15 +466,14 @@ func (c *outConn) showsLoss(now time.Time) bool {
 
 // awaitsTimeout reports whether the kernel has lately lost some of c's packets among others that arrived, and now hears nothing.
 // A peer that is slow loses nothing, one that is cut off has nothing repaired, and a narrow link is not silent.
-func (c *outConn) awaitsTimeout() bool {
-	state := tcpStateOf(c.conn)
+func (c *outConn) awaitsTimeout(state tcpState) bool {
 	return (state.hasGap || state.repaired >= c.repaired+2) && state.silence >= lossEvidence
 }
 
 // supervise changes the connection if it has stalled, and opens and closes spare ones. It returns when to look again.
 // The caller holds mu.
 func (o *outbound) supervise(now time.Time) time.Duration {
-	if o.parts == nil && o.active != nil && len(o.active.pings) > 0 && o.active.awaitsTimeout() {
+	if o.parts == nil && o.active != nil && len(o.active.pings) > 0 && o.active.awaitsTimeout(o.link.mesh.tcpStateOf(o.active.conn)) {
 		o.lossyUntil = now.Add(lossMemory)
 	}
 	o.retireUnused(now)

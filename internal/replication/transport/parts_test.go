@@ -178,3 +178,32 @@ func TestANarrowLinkRecoversOnceItsLossHasEnded(t *testing.T) {
 		})
 	}
 }
+
+// Short timeouts hide the loss from the node's peers, and not from its clients.
+func TestLossesThatTheKernelSoonRepairsAreStillReported(t *testing.T) {
+	for _, isLoss := range []bool{true, false} {
+		onNetworkOf(t, true, func(t *testing.T, n *network) {
+			var repaired atomic.Int64
+			n.from.tcpStateOf = func(net.Conn) tcpState { return tcpState{repaired: int(repaired.Load())} }
+			n.setDelay(losing(0.3, 0))
+			n.send(500, 5*time.Millisecond, 3*time.Second)
+			packets := 0
+			n.setDelay(func(int, int) time.Duration {
+				if packets++; packets%10 != 0 {
+					return 0
+				} else if isLoss {
+					repaired.Add(1)
+				}
+				return 25 * time.Millisecond
+			})
+			n.send(500, 5*time.Millisecond, 3*lossMemory)
+			n.locked(func() { n.stalls = 0 })
+			n.send(500, 5*time.Millisecond, time.Second)
+			n.locked(func() {
+				if isLoss && n.stalls < 10 || !isLoss && n.stalls > 0 {
+					t.Errorf("%d stalls were reported in a second, and whether the delays were losses is %v", n.stalls, isLoss)
+				}
+			})
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,7 +91,9 @@ type Mesh struct {
 	// the handshakes would make them later.
 	doubtfulDials *rate.Limiter
 
+	// Tests replace these.
 	maySendParts func() bool
+	tcpStateOf   func(net.Conn) tcpState
 
 	mu       sync.Mutex
 	latest   cell.Processes
@@ -112,6 +115,7 @@ func New(ctx context.Context, config Config) *Mesh {
 		inboundSpares: semaphore.NewWeighted(min(spares, maxInboundSpares)), outboundSpares: semaphore.NewWeighted(spares),
 		doubtfulDials: rate.NewLimiter(1, 2*usualPolicy.dialsAtOnce),
 		maySendParts:  func() bool { return release.IsActive(release.Protocol15) },
+		tcpStateOf:    tcpStateOf,
 	}
 	maps.Copy(m.latest, config.Processes)
 	return m
