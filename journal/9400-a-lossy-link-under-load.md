@@ -35,12 +35,13 @@ Two meshes on loopback, with the kernel dropping a tenth of all packets. Each fi
 So an older kernel carries about 10 MB/s. In the first half second of a loss, frames take up to 430 ms, while spares are dialed.
 That was seconds until the sender asked the kernel whether it was waiting to resend, and until it kept every unacknowledged frame. It had kept 1 MiB, which is 70 ms at these rates, and could not change its connection beyond that.
 
-The first connection keeps its usual timeouts. It then stalls as a client's does, and so goes on showing the detector of sickness that the node should not lead.
-
 ## What we got wrong
 **We first measured only wide links.** An independent test then found that 5 s of loss kept a link of 16 Mbit/s full for good (fix-32). Parts that only waited in its queue were late too, and were sent twice more.
 We had trusted an estimate of the round trip that falls at once and rises slowly. Now a part is repeated only once a later ping has overtaken it, and the bytes in flight are halved while even the quickest ping is delayed.
 That link is well within 5 s of the loss's end, and the last row above is unchanged (27 and 30 ms, on a quiet machine).
+
+**We thought that one connection with the usual timeouts would go on showing the node to be sick.** It showed 11 stalls in 4.5 s, too few for the detector. Under load the node was found sick after up to 13 s, or counted as well again,
+and it then led ranges, whose clients have no spares. The logs showed that behind the long stalls after a cut below. Now each loss that the kernel repairs on a late connection is reported as the stall that a client would have had, which gave 66.
 
 ## On three nodes
 These are the longest stalls at half of the top rate, which was 45,000 to 70,000 writes a second (*measured*, on ten cores, with other runs on the rest of the machine).
@@ -51,10 +52,10 @@ These are the longest stalls at half of the top rate, which was 45,000 to 70,000
 | Stopped | **53**; 29 | 80 |
 | Paused | 81 | 225 |
 | Its disk hangs | 155 | 137 |
-| Cut off | | **3,125**; 241; 234; **2,243**; **3,671**. Once the lossy node stayed sick: 220; 183; **2,496** |
+| Cut off | | **3,125**; 241; 234; **2,243**; **3,671**. Once the lossy node stayed sick: 220; 183; **2,496**; 293; **659**; 218; **339**; **3,759**; **1,883**. With every loss reported: not measured |
 
 ## The cost
 - Protocol 15 has a new kind of frame.
 - A lossy link carries 1.5 to 1.9 times its frames, on up to 56 connections each way.
 - A sender keeps up to 4 MiB for each peer, where it kept 1, and sends no more until some is acknowledged.
-- A healthy cell pays nothing that we could measure. At 150,000 writes a second its nodes used 2.89, 3.24 and 3.79 cores before, and 2.95, 2.98 and 3.26 with all the changes of entries 9400 to 9405 but the last two to this link.
+- A healthy cell pays nothing that we could measure. At 150,000 writes a second its nodes used 2.89, 3.24 and 3.79 cores before, and 2.95, 2.98 and 3.26 with all the changes of entries 9400 to 9405 but the later fixes of this link.

@@ -181,7 +181,7 @@ func (o *outbound) nudge(now time.Time) {
 
 // sendBatch has c send the first of some parts, up to about size bytes, and returns the others.
 func (o *outbound) sendBatch(c *outConn, parts []*sentPart, size int, now time.Time) (rest []*sentPart) {
-	// The oldest connection stalls as long as a client's does, and so goes on showing that the link is lossy.
+	// The oldest connection keeps the usual timeouts, and carries on once the loss has ended.
 	if !c.hurried && c != o.conns[0] {
 		c.hurried = true
 		shortenTimeouts(c.conn)
