@@ -52,7 +52,10 @@ These are the longest stalls at half of the top rate, which was 45,000 to 70,000
 | Stopped | **53**; 29 | 80 |
 | Paused | 81 | 225 |
 | Its disk hangs | 155 | 137 |
-| Cut off | | **3,125**; 241; 234; **2,243**; **3,671**. Once the lossy node stayed sick: 220; 183; **2,496**; 293; **659**; 218; **339**; **3,759**; **1,883**. With every loss reported: not measured |
+| Cut off | | **3,125**; 241; 234; **2,243**; **3,671**. Once the lossy node stayed sick: 220; 183; **2,496**; 293; **659**; 218; **339**; **3,759**; **1,883**. With every loss reported: **2,532; 2,825; 2,378; 1,579; 5,199**, on a host that withheld up to a seventh of its cores |
+
+**So a cut beside the lossy follower still breaks P17 (lossy-9400).** In those last runs the node was found sick within 3 s or not at all, and counted as well 6 s later although its link still lost packets.
+We guess that the detector excuses the stalls of a node that also waits for processors. The reports alone were not enough, and their own gain under load is not shown. Next, try keeping a node sick while its links stall, whatever else delays it.
 
 ## The cost
 - Protocol 15 has a new kind of frame.

@@ -1,6 +1,6 @@
 # A kill beside a lossy link stops a busy range (surge-2, fix-32)
 
-- Found by an independent stress test of `a70e083e`. Status: fixed, once the upgrade is finalized.
+- Found by an independent stress test of `a70e083e`. Status: fixed, once the upgrade is finalized. On busy machines the lossy node can still lead, which is marked as lossy-9400.
 
 **How it showed.** One follower of three lost 10% of its packets at 15,000 writes a second. After the leader was killed, nothing was served for over 50 s.
 

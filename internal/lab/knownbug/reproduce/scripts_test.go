@@ -9,6 +9,7 @@ const verdict = `BUG: .+`
 
 // When a bug is fixed, remove its entries here, and the files in testdata and load that no other entry needs.
 var scripts = []script{
+	{command: "a-failure-under-load.py cut --lossy", needs: "nft setpriv", load: "shoppers", bug: knownbug.Bug{ID: "lossy-9400", Symptom: verdict, Soak: true, ByChance: true}},
 	// Wrong answers.
 
 	// Backups.

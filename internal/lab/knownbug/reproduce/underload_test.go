@@ -40,6 +40,9 @@ func TestAFailureUnderLoadStallsNoLongerThanPromised(t *testing.T) {
 	prepareToSoak(t)
 	for _, fault := range []string{"kill", "stop", "pause", "cut", "hung-disk"} {
 		for _, arguments := range []string{fault, fault + " --lossy"} {
+			if arguments == "cut --lossy" {
+				continue // TestScripts plays it, with a mark.
+			}
 			t.Run(arguments, script{command: "a-failure-under-load.py " + arguments, needs: "nft setpriv", load: "shoppers", fixed: true}.run)
 		}
 	}
