@@ -28,3 +28,9 @@ Only the receiver changes, so the fix also holds beside homes of an earlier rele
 ## The cost
 
 A backfill begins two or three round trips later. One into a stalled stream waits for the stream, as that of a span with writes always did.
+
+## A planted bug that the search then missed
+
+`TestBackfillSeeds` had needed a quarter of an hour to find `early-page`, which removes the rule about pages. After these changes it had not found it in 28 minutes, and was stopped.
+We did not establish whether that was this fix or only other draws. `TestStoryABackfillKeepsNoPageFromAHistoryThatItsHomeLoses` now catches it in seconds, with the same symptom.
+The search would probably do so too, if it held the marks back and rewrote many rows before a restore.

@@ -270,12 +270,6 @@ var Bugs = []Bug{
 		edits:     []edit{{file: "internal/storage/eval/backfill.go", old: "return k.changed[keyOfChange(&c)] != 0", new: "return false"}},
 	},
 	{
-		Name:      "early-page",
-		Story:     "a page of a backfill is written before the stream has come as far, so it may be from a history that its home loses",
-		Backfills: true,
-		edits:     []edit{{file: "internal/multicell/backfill/session.go", old: "return p.source.copied >= p.last", new: "return true"}},
-	},
-	{
 		Name:  "skipped-by-watch",
 		Story: "a range that a watch hands back is taken to have closed as far as the ranges that stay",
 		Fleet: true,

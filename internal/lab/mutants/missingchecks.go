@@ -1,7 +1,7 @@
 package mutants
 
-// A MissingCheck is a bug that removes one check, with the story of the simulation that must then fail. No random seed reaches
-// these checks.
+// A MissingCheck is a bug that removes one check, with the story of the simulation that must then fail. Random seeds seldom or never
+// reach these checks.
 type MissingCheck struct {
 	Bug
 	Test    string // The story, or one of its subtests.
@@ -20,8 +20,10 @@ func without(name, test, symptom, file, old, replacement string) MissingCheck {
 	return MissingCheck{Bug{Name: name, Story: "a check is missing", edits: []edit{{file, old, replacement}}}, test, symptom}
 }
 
-// MissingChecks are the checks of the standing order, of a failover's wait, and of the reopening of shards.
+// MissingChecks are the checks of the standing order, of a failover's wait, of a backfill, and of the reopening of shards.
 var MissingChecks = []MissingCheck{
+	without("early-page", "TestStoryABackfillKeepsNoPageFromAHistoryThatItsHomeLoses", "that are not the same in the standby",
+		"internal/multicell/backfill/session.go", "return p.source.copied >= p.last", "return true"),
 	without("order-takes-pause-for-death", leftAlone+"pause", wasFenced,
 		orderFile, "sinceLastWord-fleet.RenewEvery >= o.After", "sinceLastWord+fleet.RenewEvery >= o.After"),
 	without("order-accepts-unknown-loss", leftAlone+"unknown_loss", "want the reason lag_unknown",

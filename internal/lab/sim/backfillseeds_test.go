@@ -161,6 +161,36 @@ func TestStoryABackfillGoesOnFromWhereItWasInterrupted(t *testing.T) {
 	}
 }
 
+// Pages leave out the rows that the stream is to carry. No stream or mark hears of these, so nothing notices the restore.
+func TestStoryABackfillKeepsNoPageFromAHistoryThatItsHomeLoses(t *testing.T) {
+	tellOfFleet(t, slowBackfills(), func(sc *scene) {
+		sc.shoppers.running = false
+		catalog := newOrderLog(sc.globe, sc.home)
+		catalog.storeCatalog()
+		sc.drain(sc.standby)
+		sc.expect("a backfill had begun", func() bool { return sc.span().Incoming != nil })
+		incoming := *sc.span().Incoming
+		for sc.reportOf(incoming).Backfilled == 0 {
+			sc.wait(100 * ms)
+		}
+		sc.holdMarksBack()
+		sc.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Page == nil }
+		sc.wait(500 * ms)
+		disks := sc.home.backUp()
+		sc.must(sc.reportOf(incoming).Backfilled < 0.8, "the scene is not set: the backfill is nearly over")
+		for row := range catalogRows {
+			if catalog.spanOf(fmt.Append(nil, "catalog-", row)).ID == sc.span().ID {
+				catalog.changeCatalog(kv.Put, row)
+			}
+		}
+		sc.wait(2 * time.Second)
+		sc.home.restore(disks)
+		sc.routes.detained = nil
+		sc.home.calm()
+		sc.expect("the copy was the standby", func() bool { return sc.span().Standby != nil && sc.span().Standby.Copy == incoming.Copy })
+	})
+}
+
 // reportOf asks a follower's receiver about it. The report is zero if there is none yet.
 func (sc *scene) reportOf(f fleet.Follower) (member fleet.MemberReport) {
 	sc.runActor(sc.site(f.Cell), func(t *actor.Task) {

@@ -65,7 +65,6 @@ var symptoms = map[string]string{
 	"unfenced-node":         `two homes`,
 	"range-watermarks":      `no prefix`,
 	"stale-page":            `that are not the same in the standby|expiry index`,
-	"early-page":            `that are not the same in the standby`,
 	"skipped-by-watch":      `lag understated|no prefix`,
 	"unrecovered-partition": `lag understated|no prefix|that are not the same in the standby`,
 	"one-witness":           `an old home answers|a home is behind its standby`,
