@@ -9,14 +9,14 @@ The rows were read against the code and the journal. No proof was tried by exper
 | --- | --- | --- |
 | known-1 | A restored moment lacks archived orders | **Fixed,** [8612](bugs/8612-a-moment-lacks-archived-orders.md). `TestNoVersionHasAnArchivedCartInNeitherPlace` |
 | known-2 | Keys expire early | **Proof** for a start ahead. **Open** for a cell of a fleet whose clocks are slewed, or under a minute behind: [6210](6210-no-key-expires-by-an-unchecked-time.md) names a design, and none was built. |
-| known-3 | A shard that was made plain opens without its orders | **Proof** |
+| known-3 | A shard that was made plain opens without its orders | **Open** in three or more cells: [9106](9106-what-no-failover-or-salvage-can-know.md) |
 | known-4 | Every copy goes back, with no mark | **Proof** |
 | review-935 | A majority that was given up serves | **Proof** |
 | known-5 | An unverified keeper lets units be sold twice | **Fixed,** [8502](bugs/8502-an-old-keeper-let-stock-be-sold-twice.md). `TestEveryReaderAgreesOnWhatAFailoverLeft` |
 | known-6 | A cancel that did not wait is dropped by `--accept-loss` | **Proof** |
 | known-7 | A failover keeps an order and drops its stock's change, in another tag | **Open.** It needs another design, which nobody has tried: [9106](9106-what-no-failover-or-salvage-can-know.md). Inventories are the way round it. |
 | known-8 | A vouch for a log that is damaged at its end; a snapshot of memory | **Proof** for both, the first below |
-| known-9 | A salvage after an overflow lacks overwritten values | **Proof.** The list says that it is partial. |
+| known-9 | A salvage after an overflow lacks overwritten values | **Open** until overwrites exceed the disk: [9106](9106-what-no-failover-or-salvage-can-know.md). The list says that it is partial. |
 | known-10 | Later disks erase writes | **Fixed** once the restore is noticed, [8503](bugs/8503-later-disks-erased-a-write.md). `TestStoryARestoredCellClosesTheSpansThatLackNothing`. Before that, a **failed attempt** and a proof, [9104](bugs/9104-corners-that-earlier-fixes-left.md), marked as shown-19. |
 | known-11 | A dropped table's last writes are in no backup | **Open,** and needs a feature: the drop would have to keep the feed, where it promises to free the space. Such a moment is refused, and never answered wrongly. |
 | known-12 | A crash spoils an export that is copied in place | **Fixed** as far as a file system allows, [9251](bugs/9251-two-small-known-defects.md) |
@@ -26,13 +26,13 @@ The rows were read against the code and the journal. No proof was tried by exper
 | Id | What | State |
 | --- | --- | --- |
 | salvage-7100, salvage-7101 | The salvage of an unfinished copy | **Fixed,** [9100](bugs/9100-an-unfinished-copy-keeps-a-delete-log.md), which names the tests |
-| records-19 | A task runs twice after both copies of its job are restored | **Proof** |
+| records-19 | A task runs twice after both copies of its job are restored | **Open** for a cell that can reach the home: [9305](9305-what-is-left-of-the-known-defects-of-jobs.md) |
 | known-13 | A task outlives its lease on a frozen machine | **Proof:** it is known-14 for tasks. The store refuses its writes. |
 | known-14 | Frozen machines serve on dead leases | **Proof** |
 | known-15 | A Redis library repeats an `INCR` | **Proof,** [5748](5748-suspected-losses-that-were-run.md): the bytes are those of a client that means both. |
 | known-16 | A resumed restore brings back deleted keys | **Fixed,** [9200](9200-no-deletes-while-a-restore-loads.md). `TestNoRunOfARestoreBringsBackADeletedKey` |
 | known-17 | A salvage beside a new home on old disks | **Fixed,** [8504](bugs/8504-a-sure-salvage-beside-a-restored-home.md). `TestASalvageIsSureOnlyIfTheNewHomeShowsThatItHasNotGoneBack` |
-| known-18 | An `uncertain` salvage lists kept writes | **Proof,** and a failed attempt, [5747](bugs/5747-tombstones-in-the-new-home.md) |
+| known-18 | An `uncertain` salvage lists kept writes | **Open,** with a failed attempt: [9106](9106-what-no-failover-or-salvage-can-know.md) |
 | known-19 | Two clients' writes are reordered within their clocks' error | **Proof,** below |
 | known-20 | Remote reads go backward | **Proof** |
 | known-21 | A cell that starts ahead spoils ids and holds | **Fixed,** [9208](bugs/9208-a-wrong-clock-dated-carts.md). `TestACartIsNotDatedByANodesOwnClock` |
@@ -49,16 +49,18 @@ The rows were read against the code and the journal. No proof was tried by exper
 | --- | --- | --- |
 | known-47 | The role `backup` sends a PUT anywhere | **Fixed,** [8700](bugs/8700-the-role-backup-chose-dates-and-addresses.md). `TestANodeUploadsOnlyToStorageThatAnAdminChose` |
 | known-48 | A node has the whole fleet, and disks are not encrypted | **Open,** and needs features |
-| known-49 | A node that is cut off accepts a revoked token | **Proof** |
+| known-49 | A node that is cut off accepts a revoked token | **Proof** for a cut, and otherwise **open:** [9305](9305-what-is-left-of-the-known-defects-of-jobs.md) |
 | known-50 | A revoked admin comes back | **Fixed,** [9205](bugs/9205-a-revoked-admin-came-back.md). `TestNeitherOfTwoAdminsWhoRevokeEachOtherAcrossACutComesBack` |
 | known-51 | A chosen name passes for a cart's owner | **Fixed,** [9203](bugs/9203-a-chosen-name-passed-for-a-carts-owner.md). `TestANameThatFitsAnothersCartIDCannotUseTheCart` |
-| known-52 | Tasks of one user read each other's tokens | **Proof** for one user id: the kernel lets each read the other's memory. Without root only admins' jobs run, unless `--trust-tasks` is given. |
+| known-52 | Tasks of one user read each other's tokens | **Open** where the system has user namespaces: [9305](9305-what-is-left-of-the-known-defects-of-jobs.md) |
 | known-53 | A removed node fools clients | **Proof,** below |
 | known-54 | A relay reads an excluded region's keys | **Fixed,** [9204](bugs/9204-a-relay-read-what-its-region-may-not-hold.md). `TestCommandsGoThroughAThirdCellWhileTwoCellsAreCutApart` |
 | known-55 | Defaults give too much | **Fixed** for the checkout pool, [8707](bugs/8707-tokens-did-more-than-their-roles-say.md). An admin's job has no more than its submitter, and another default would stop every such job that lists no `tables`. A filter of system calls is a feature. |
 | known-56 | Floods, hidden use of a disk, a missing event | **Open,** with partial attempts. The manual lists each among its limits. |
 
 ## The second reading
+
+Later independent readings accepted less than this one does of known-3, 9, 18, 49 and 52 and records-19. The tables above follow those.
 
 Each of these shows two runs that look the same to some party, and a promise that makes it act in the first.
 

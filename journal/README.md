@@ -38,6 +38,9 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [041](041-slow-is-not-dead.md), [620](620-sick-nodes.md), [6831](6831-leaders-that-kept-moving.md) Slow is not dead, and a sick node only stops leading, unless machines fall sick by turns.
 - [008](008-a-restart-is-not-trusted.md) A restarted replica does not vote until its disk is shown to be current.
 - [5361](5361-a-planned-restart-beside-a-dead-node.md), [5362](5362-a-power-cut-that-one-voter-does-not-survive.md), [6341](6341-a-standing-word.md) A planned stop, a vouch or a standing word ends that wait.
+- [8010](8010-a-standing-word-beside-other-faults.md) A standing word also covers a hung disk, a dark rack and a dead standby.
+- [9400](9400-a-lossy-link-under-load.md) On a lossy link, frames go in parts that are repeated singly.
+- [9500](9500-a-bound-on-the-delete-log.md), [9501](9501-a-bound-on-stored-answers.md) The delete log and stored answers have bounds.
 - [3020](3020-only-an-operator-chooses-a-learners-copy.md), [3021](3021-a-checkpoint-before-a-trust-erases-a-replica.md) Only an operator chooses between copies, and the loser is saved.
 - [551](551-a-full-disk.md) A node stays up on a full disk.
 - [540](540-a-time-that-a-majority-agrees-on.md)†, [6021](6021-doubt-time-that-nobody-watched.md)†, [6210](6210-no-key-expires-by-an-unchecked-time.md), [6820](6820-doubt-is-shared-and-holds-outlast-it.md) Dates go by a time that a majority agrees on, and large steps are doubted.
@@ -67,6 +70,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [6031](6031-a-copy-is-freed-only-on-proof.md), [6840](6840-forget-asks-the-home.md) A copy is freed only on proof, which its span's home gives anew.
 - [8503](8503-a-restored-cell-is-closed-as-a-whole.md) A restored cell is closed as a whole.
 - [8600](8600-a-run-of-a-restore-has-a-number.md), [8601](8601-backups-that-overlap-at-one-path.md) Each run of a restore has a number, and backups may overlap.
+- [9200](9200-no-deletes-while-a-restore-loads.md) A table takes no delete while it is restored.
 - [6010](6010-a-log-of-deletes.md) A log of deletes keeps a salvage complete.
 - [440](440-a-cut-for-backups.md), [4210](4210-backups-to-a-bucket.md) A backup is one cut, which the nodes upload.
 - [6810](6810-back-to-a-moment.md) An increment reads the feeds past such a cut, so a restore can stop at any moment.
@@ -91,6 +95,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [6600](6600-preemption.md)†, [6601](6601-teams.md)†, [6750](6750-a-quota-holds-across-a-cut.md) Preemption, and quotas that hold across a cut.
 - [4230](4230-images-and-secrets.md) Tasks can run in images, and get secrets.
 - [6842](6842-jobs-still-have-no-keepers.md) Jobs have no keepers, because a trial with them lost a job.
+- [9300](9300-a-release-is-the-whole-spec.md), [9301](9301-jobs-that-wait.md), [9303](9303-preempting-for-quota.md), [9304](9304-one-home-for-a-names-spellings.md) A release is the whole spec, waiting jobs cost little, tasks yield for quota, and a name has one home.
 
 ## Security and upgrades
 
@@ -109,6 +114,7 @@ This page lists the decisions that still stand. A † marks an entry that a late
 - [020](020-an-open-loop-that-checks-itself.md), [022](022-the-peers.md) The benchmark is an open loop that checks its answers, and the peers get their best shot.
 - [6760](6760-the-festival-at-full-rate.md), [7051](7051-the-festival-once-more.md), [7052](7052-the-festival-to-scale-with-1000-tables.md) The festival at full rate and on 1,026 nodes, and what gave way.
 - [8000](8000-where-the-time-went.md), [8001](8001-where-the-time-goes-now.md) Where the festival's time went, and where it goes now.
+- [9250](9250-the-state-of-every-known-defect.md), [9106](9106-what-no-failover-or-salvage-can-know.md), [9305](9305-what-is-left-of-the-known-defects-of-jobs.md) Which known defects are fixed, proved to have no fix, or open.
 - [7060](7060-the-figures-of-this-release.md), [7071](7071-whole-tables-at-two-sizes.md) This release's figures, beside their targets.
 - [6850](6850-a-manual-that-people-finish.md), [6880](6880-a-console-for-the-peak.md) The manual is short, and the console's script is type-checked.
 - [6900](6900-designs-that-lost-and-are-kept-in-the-history.md) Designs that lost are kept in the history.
