@@ -1,6 +1,6 @@
 # The salvage of an unfinished copy
 
-- Date: 2027-01-10. Status: open, as `salvage-7100` and `salvage-7101`.
+- Date: 2027-01-10. Status: both [are fixed](9100-an-unfinished-copy-keeps-a-delete-log.md).
 - Repeat: `CELLSTONE_UNMARKED=1 go test ./internal/lab/sim -run 'TestStoryANextStandby(Lists|Doubts)'`
 
 ## Live keys are listed as `maybe_deleted`

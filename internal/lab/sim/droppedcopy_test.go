@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -187,9 +186,6 @@ func TestStoryANextStandbyListsTheDeletesThatWereAheadOfItsBackfill(t *testing.T
 }
 
 func TestStoryANextStandbyDoubtsNoKeyThatItsBackfillHadYetToCopy(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7100", Symptom: `the salvage doubts live keys: .*item-59`}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		list := l.salvageOf(l.failOverInMidBackfill(home, standby, true))
 		isLive := func(name string) bool { return strings.HasPrefix(name, "item-") }
@@ -198,9 +194,6 @@ func TestStoryANextStandbyDoubtsNoKeyThatItsBackfillHadYetToCopy(t *testing.T) {
 }
 
 func TestStoryANextStandbyListsADeleteInARangeThatItsBackfillHadNotBegun(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7100", Symptom: `the salvage leaves out a delete: \{written:\[lost\]`}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		list := l.salvageOf(l.failOverInMidBackfill(home, standby, false))
 		l.must(slices.Contains(slices.Concat(list.deleted, list.maybeDeleted), "taken"), "the salvage leaves out a delete: %+v", list)
@@ -230,8 +223,9 @@ func (l *orderLog) undoMoveByFailover(home, standby *site) *site {
 	l.vouchFor(standby)
 	l.failOverAtAnyLoss(standby)
 	l.wait(10 * time.Second)
-	overtook := func(r fleet.RetiredCopy) bool { return r.Overtook && r.BoundaryEntries[0].At == 0 }
-	l.must(slices.ContainsFunc(l.watched().RetiredCopies, overtook), "the scene is not set: %+v", l.watched())
+	overtook := func(r fleet.RetiredCopy) bool { return r.Overtook }
+	cutAtZero := func(r fleet.RetiredCopy) bool { return r.Failover != 0 && r.CutKnown && r.Cut == 0 }
+	l.must(slices.ContainsFunc(l.watched().RetiredCopies, overtook) && slices.ContainsFunc(l.watched().RetiredCopies, cutAtZero), "the scene is not set: %+v", l.watched())
 	return next
 }
 
@@ -245,9 +239,6 @@ func TestStoryANextStandbyListsNoWriteFromBeforeAMoveThatAFailoverUndid(t *testi
 }
 
 func TestStoryANextStandbyListsNoWriteFromBeforeAnUndoneMoveThatHasBeenOverwritten(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "salvage-7101", Symptom: `the salvage lists a write that was kept: .*early`}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		next := l.undoMoveByFailover(home, standby)
 		l.mustRun(l.watched().Home, "early", kv.Op{Kind: kv.Put, Value: []byte("again")})

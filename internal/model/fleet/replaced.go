@@ -55,7 +55,7 @@ func (s Span) FirstCutSince(epoch Epoch) (_ Cut, known bool) {
 	if !found || r.PriorLoss > epoch || !r.CutKnown || r.Left() == LeftGap {
 		return Cut{}, false
 	}
-	return Cut{At: r.Cut, BoundaryEntries: r.BoundaryEntries}, true
+	return Cut{At: max(r.Cut, r.Inherited), BoundaryEntries: r.BoundaryEntries}, true
 }
 
 // maxFormer bounds a span's record. It is as many followers as a range remembers.

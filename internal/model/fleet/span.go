@@ -98,6 +98,9 @@ type Span struct {
 	// the Home had that revision, and so had those of a Standby that is no Backfill.
 	Handover Revision `json:"handover,omitempty"`
 
+	// Inherited comes with a Handover, unless it is unknown. No write of an earlier epoch has a higher version, and all of this one's do.
+	Inherited kv.Version `json:"inherited,omitempty"`
+
 	// Emptied is the latest epoch that began with no keys, because an operator had given up the span's only copy. If an
 	// earlier copy turns up after all, it is kept as a Stray.
 	Emptied Epoch `json:"emptied,omitempty"`
@@ -221,6 +224,9 @@ type RetiredCopy struct {
 
 	// StreamedTo is where the standby's own stream was cut, if a keeper's tail took it further. Otherwise it is zero.
 	StreamedTo kv.Timestamp `json:"streamed_to,omitempty"`
+
+	// Inherited is the span's in the epoch that failed, if NewHome took part in that move. It then has those writes, whatever the Cut.
+	Inherited kv.Version `json:"inherited,omitempty"`
 
 	// NewHomeBegan bounds the versions that the new home had when it took over. It comes with the Cut, and is zero if unknown.
 	NewHomeBegan kv.Version `json:"new_home_began,omitempty"`

@@ -28,7 +28,7 @@ func (d *draft) beginEpoch(s fleet.Span, why cause, home fleet.Copy) fleet.Span 
 		s = withRetiredLogs(s, s.Keepers(), s.Epoch)
 	}
 	s.Epoch, s.Began, s.Home = s.Epoch+1, d.wall, home
-	s.Phase, s.HomeBehind = fleet.Serving, false
+	s.Phase, s.HomeBehind, s.Inherited = fleet.Serving, false, 0
 	s.Standby, s.Incoming, s.Keeper, s.OldKeeper, s.GivenUp = nil, nil, nil, nil, nil
 	if why.handsOver() {
 		s.Handover = s.Revision

@@ -192,6 +192,7 @@ func (d *draft) finishMove(s fleet.Span) {
 
 func (d *draft) handOver(s fleet.Span, newHome fleet.Copy) {
 	next := d.beginEpoch(s, byMove, newHome)
+	next.Inherited = d.account(s, s.Home.Cell).Written
 	if !d.tableOf(s).NoStandby {
 		kept := d.bestLeftover(s, newHome)
 		next = withStandby(next, &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, newHome.Cell, kept.Cell)})

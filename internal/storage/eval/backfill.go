@@ -48,6 +48,10 @@ func (c Cursor) mayHaveReached(p keyspace.Position) bool {
 	return c.Done || p < c.From || c.Place != "" && p <= c.Last
 }
 
+func (c Cursor) hasPassed(r Reader, p keyspace.Position, key []byte) bool {
+	return c.mayHaveReached(p) && (c.Done || p < c.From || r.Precedes(p, key, []byte(c.Place)))
+}
+
 func appendCursor(b []byte, c Cursor) []byte {
 	if b = codec.AppendUint(b, codec.Flag(c.Done, 1)); c.Done {
 		return b

@@ -39,7 +39,7 @@ type FindKeys struct {
 	// AnyVersion asks for all the keys that the range has no row for, including those that it may never have had.
 	AnyVersion bool `json:",omitempty"`
 
-	// Backfill says that the range began empty. It knows nothing of the keys that its backfill never reached.
+	// Backfill says that the range began empty. It knows nothing of a key that neither its backfill nor its stream has reached.
 	Backfill bool `json:",omitempty"`
 }
 
@@ -127,14 +127,19 @@ func (e salvager) listKeys(l ListKeys) (answer KeyList, err error) {
 func (e salvager) findKeys(f FindKeys) (KeyList, error) {
 	span := &e.batch.Meta.Span
 	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
+	unfinished := unfinishedCopy{e.Evaluator, map[keyspace.Position]map[string]bool{}}
 	for _, k := range f.Keys {
 		// A range that has gone back takes no more shipments, so it has had every version up to its own Through. If it was
 		// once the home, it may have written and deleted later ones.
 		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > max(span.Through, span.LastWrite) && !f.AnyVersion && !k.Carried {
 			continue
 		}
-		if f.Backfill && !span.Backfill.mayHaveReached(k.Position) {
-			continue
+		if f.Backfill {
+			if known, err := unfinished.knows(k); err != nil {
+				return answer, err
+			} else if !known {
+				continue
+			}
 		}
 		k.Doubtful = k.Doubtful || k.Version > span.Through
 		_, found, err := e.view.row(k.Position, k.Key)
@@ -146,4 +151,35 @@ func (e salvager) findKeys(f FindKeys) (KeyList, error) {
 		}
 	}
 	return answer, nil
+}
+
+// An unfinishedCopy is a retired range whose backfill may not have ended.
+type unfinishedCopy struct {
+	e       *Evaluator
+	deleted map[keyspace.Position]map[string]bool // What has been read of its delete log.
+}
+
+// knows reports whether the range's lacking a key could show a delete. Its backfill has then passed the key, or its stream has
+// brought that delete. With no log of those, it can go only by the home's ranges that the backfill has begun.
+func (u unfinishedCopy) knows(k ListedKey) (bool, error) {
+	span := &u.e.batch.Meta.Span
+	if !span.DeleteLog.Open {
+		return span.Backfill.mayHaveReached(k.Position), nil
+	}
+	if span.Backfill.hasPassed(u.e.view.reader, k.Position, k.Key) {
+		return true, nil
+	}
+	if u.deleted[k.Position] == nil {
+		u.deleted[k.Position] = map[string]bool{}
+		for c, err := range u.e.view.reader.LoggedDeletes(u.e.bounds, span.DeleteLog.Slot, Change{Position: k.Position}) {
+			if err != nil {
+				return false, err
+			}
+			if c.Position != k.Position {
+				break
+			}
+			u.deleted[k.Position][string(c.Key)] = true
+		}
+	}
+	return u.deleted[k.Position][string(k.Key)], nil
 }

@@ -20,6 +20,7 @@ import (
 const DeleteSlots = 2
 
 // A DeleteLog describes a range's. It is zero unless the range is, or was last, a home with a copy that could replace it.
+// A follower keeps one too until its backfill ends, and never trims it, since it may be given the delete of a row that it lacks.
 type DeleteLog struct {
 	Open bool
 
@@ -81,15 +82,22 @@ func (l *DeleteLog) wants(row Row) bool { return l.Open && row.Version > l.Floor
 // keepDeleteLogFor opens or closes the log of a range that has been given its present role.
 func (e *Evaluator) keepDeleteLogFor(a Assign) {
 	span := &e.batch.Meta.Span
-	wanted := span.Role.Mode != Following && (span.Backlog.followed() || a.HasFallback)
+	wanted := span.Backlog.followed() || a.HasFallback
+	if span.Role.Mode == Following { // A log that began late would pass for a whole one.
+		wanted = a.Backfills && !span.Backfill.Within(e.bounds).Done && (span.DeleteLog.Open || span.Applied <= Joined)
+	}
 	if span.Role.Mode == Retired || wanted == span.DeleteLog.Open {
 		return
 	}
-	e.stamp = true
-	if wanted {
+	if e.stamp = true; wanted {
 		span.DeleteLog = DeleteLog{Open: true, Floor: max(e.sealed, span.Backlog.Floor)}
-		return
+	} else {
+		e.closeDeleteLog()
 	}
+}
+
+func (e *Evaluator) closeDeleteLog() {
+	span := &e.batch.Meta.Span
 	span.DeleteLog.trim(kv.MaxTimestamp, &e.batch.DeleteLog)
 	span.DeleteLog = DeleteLog{}
 	e.batch.DeleteLog.Add, e.batch.DeleteLog.Gone = false, nil

@@ -57,6 +57,15 @@ func (*Store) PlaceOf(table keyspace.TableID, p keyspace.Position, key []byte) [
 	return tree.DataKey(nil, tree.Rows, table, p, key)
 }
 
+// Precedes implements eval.Reader.
+func (*Store) Precedes(p keyspace.Position, key, place []byte) bool {
+	if len(place) < tree.DataPrefixSize || tree.Section(place[0]) != tree.Rows {
+		return true // The rows come first.
+	}
+	at, next := tree.SplitDataKey(place)
+	return p < at || p == at && bytes.Compare(key, next) < 0
+}
+
 type dump struct {
 	into *eval.Effects
 	room int
