@@ -2,7 +2,12 @@
 
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/client"
+)
 
 func TestInventoriesAreCreatedAndListed(t *testing.T) {
 	t.Parallel()
@@ -137,4 +142,43 @@ func TestADurableInventoryGoesOnAfterAFailover(t *testing.T) {
 	sh.ok("cart", "get", plain).has(`{"state": "placed"}`)
 	sh.ok("cart", "get", durable).has(`{"state": "placed"}`)
 	sh.insist("stock", "get", "mug").has(`{"available": 93}`)
+}
+
+func TestStatusNamesTheShardsOfAnUnfinishedRepair(t *testing.T) {
+	t.Parallel()
+	for name, cells := range map[string]string{"alone": "--cells=1", "in a fleet": "--cells=2"} {
+		t.Run(name, func(t *testing.T) {
+			sh := newFleet(t, cells, "--nodes=3", "--batch=0")
+			sh.ok("inventory", "create", "default")
+			sh.ok("stock", "add", "mug", "--by=100")
+			cart := sh.newCart()
+			addrs, err := sh.fleet().Addrs()
+			sh.must(err)
+			c, err := client.New(client.Config{Addrs: addrs, Token: sh.fleet().Token()})
+			sh.must(err)
+			defer c.Close()
+			sh.must(c.Inventory("default").CloseForRestore(t.Context(), func() bool { return true }))
+
+			sh.run("cart", "place", cart, "mug=1").fails(3, "shard_closed")
+			closed := func() int { return strings.Count(sh.ok("status").stdout, `"in_repair"`) }
+			shards := map[string]int{"--cells=1": 1, "--cells=2": 2}[cells]
+			sh.eventually("status names each closed shard once", func() bool { return closed() == shards })
+			sh.insist("inventory", "check", "default", "--repair")
+			if n := closed(); n != 0 {
+				t.Errorf("after the repair, status has %d closed shards", n)
+			}
+		})
+	}
+}
+
+func TestTheShardsOfACellThatOnlyABackupHadCanBeReopened(t *testing.T) {
+	t.Parallel()
+	sh, dir := newFleet(t, "--cells=3", "--nodes=3", "--batch=0"), t.TempDir()
+	sh.ok("inventory", "create", "default", "--wait-remote=false")
+	sh.ok("backup", "create", dir)
+	sh.ok("dev", "down")
+	sh = newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	sh.ok("backup", "restore", dir)
+	sh.insist("inventory", "reopen", "default", "north-1", "--accept-loss").says("north-1/")
+	sh.run("inventory", "reopen", "default", "south-1").fails(2, "unknown_cell")
 }

@@ -120,3 +120,32 @@ func TestOnlyACheckpointOfAUsersTableIsComparedWithIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachinesFirstNodeLeavesLast(t *testing.T) {
+	r := newRemoval(t)
+	change := func(do func(*controller.Core) (*cell.Delta, error)) { r.must(r.request(do)) }
+	drain := func(name string, cancel bool) error {
+		return r.request(func(c *controller.Core) (*cell.Delta, error) {
+			return c.Drain(adminapi.DrainRequest{Node: name, Cancel: cancel})
+		})
+	}
+	second := cell.Node{Name: r.drained.Name + ".2", Addr: "second", Machine: r.drained.Name, Domain: r.drained.Domain, Pool: r.drained.Pool}
+	change(func(c *controller.Core) (*cell.Delta, error) { return c.Admit(second) })
+	r.must(drain(r.drained.Name, true))
+	if err := drain(r.drained.Name, false); !strings.Contains(fmt.Sprint(err), "`cellstone node drain "+second.Name+"`") {
+		t.Errorf("the first node's drain gives %v", err)
+	}
+	r.must(drain(second.Name, false))
+	r.must(drain(r.drained.Name, false))
+
+	remove := func(c *controller.Core) (*cell.Delta, error) {
+		return c.Remove(r.now, adminapi.RemoveRequest{Node: r.drained.Name})
+	}
+	if err := r.request(remove); !strings.Contains(fmt.Sprint(err), second.Name) {
+		t.Errorf("the first node's removal gives %v", err)
+	}
+	change(func(c *controller.Core) (*cell.Delta, error) {
+		return c.Remove(r.now, adminapi.RemoveRequest{Node: second.Name, AcceptLoss: true})
+	})
+	change(remove)
+}

@@ -158,10 +158,25 @@ func (c *Core) Drain(req adminapi.DrainRequest) (*cell.Delta, error) {
 	if err != nil || n.Draining == !req.Cancel {
 		return nil, err
 	}
+	if other, found := c.lastNodeBehind(n, func(other cell.Node) bool { return !other.Draining }); found && !req.Cancel {
+		return nil, adminapi.Errorf(adminapi.Refused, codeSharedMachine, "%s runs on the same machine, and would stop with %s; run `cellstone node drain %[1]s` first", other, n.Name)
+	}
 	n.Draining = !req.Cancel
 	d := c.m.Next()
 	d.PutNode(n)
 	return d, nil
+}
+
+const codeSharedMachine = "shared_machine"
+
+// lastNodeBehind returns the last that matches of the other nodes that a machine's first one runs.
+func (c *Core) lastNodeBehind(first cell.Node, match func(cell.Node) bool) (name string, found bool) {
+	for _, other := range slices.Backward(c.m.Nodes) {
+		if other.Machine == first.Name && match(other) {
+			return other.Name, true
+		}
+	}
+	return "", false
 }
 
 // Remove forgets a node that holds nothing. Its name is free again; its ID is not.
@@ -169,6 +184,9 @@ func (c *Core) Remove(now time.Time, req adminapi.RemoveRequest) (*cell.Delta, e
 	n, err := c.nodeNamed(req.Node)
 	if err != nil {
 		return nil, err
+	}
+	if other, found := c.lastNodeBehind(n, func(cell.Node) bool { return true }); found && c.health.of(now, n.ID).Live() {
+		return nil, adminapi.Errorf(adminapi.Refused, codeSharedMachine, "%s runs on the same machine, and would stop with %s; drain and remove it first", other, n.Name)
 	}
 	held := 0
 	for _, w := range c.ranges.byID {

@@ -209,3 +209,65 @@ func TestStoryADurableShardWhoseKeeperWasOverruledNeedsARepair(t *testing.T) {
 		panic(stopped{}) // Only a repair opens the shard.
 	})
 }
+
+func TestStoryWaitingWritesNeedOnlyAReturnedStandbyWhoseReplacementHasDied(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.routes.detained = asksForPage
+		sc.isolate(sc.standby)
+		sc.failOver(sc.standby, anyLoss)
+		sc.routes.heal()
+		sc.routes.detained = asksForPage
+		sc.expect("the span had a next standby", func() bool { return sc.span().Incoming != nil })
+		sc.wait(5 * time.Second)
+		sc.serve(sc.waitedWrite())
+		sc.must(sc.span().Standby.Cell == sc.standby.name && sc.span().Incoming != nil, "the scene is not set: %+v", sc.span())
+		sc.mustCheckOutFor(30*time.Second, func() { sc.third.each((*machine).cutPower) })
+		sc.must(sc.span().Incoming == nil, "the home still keeps a backlog for a dead copy")
+		sc.routes.detained = nil
+	})
+}
+
+// asksForPage detains the calls without which no backfill ends.
+func asksForPage(p *rangeCall) bool {
+	pull := pullIn(&p.cmd)
+	return pull != nil && pull.Page != nil
+}
+
+func TestStoryWaitingWritesOutlastOneKeeperAfterAnotherDuringABackfill(t *testing.T) {
+	for name, homeIsLost := range map[string]bool{"the backfill ends": false, "the home is restored": true} {
+		t.Run(name, func(t *testing.T) {
+			settings := plainFleet()
+			settings.cells = 5
+			tellOfKeepers(t, settings, func(sc *scene) {
+				sc.routes.detained = asksForPage
+				sc.home.each((*machine).cutPower)
+				sc.failOver(sc.home, anyLoss)
+				sc.serve(sc.waitedWrite())
+				home := sc.site(sc.span().Home.Cell)
+				goBack := home.prepareRestore()
+				for range 3 {
+					dead := *sc.span().Keeper
+					sc.serve(sc.waitedWrite())
+					sc.isolate(sc.site(dead.Cell))
+					sc.expect("the keeper was replaced", func() bool { k := sc.span().WithoutCandidate().Keeper; return k != nil && *k != dead })
+					sc.serve(sc.waitedWrite())
+					sc.routes.heal()
+					sc.routes.detained = asksForPage
+					sc.wait(5 * time.Second)
+				}
+				s := sc.span()
+				sc.must(s.Standby == nil && len(s.EarlierKeepers) == 2 && sc.rowsOfLog(s.EarlierKeepers[0]) > 0, "the span is %+v", s)
+				if homeIsLost {
+					goBack()
+					sc.wait(10 * time.Second)
+					sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+					sc.expect("every log was retired", func() bool { return len(sc.span().RetiredLogs) == 4 })
+					panic(stopped{})
+				}
+				sc.routes.detained = nil
+				sc.expect("the old keepers were dropped", func() bool { return sc.span().OldKeeper == nil })
+				sc.expect("the first log was freed", func() bool { sc.wait(time.Second); return sc.rowsOfLog(s.EarlierKeepers[0]) == 0 })
+			})
+		})
+	}
+}

@@ -197,10 +197,7 @@ func TestStoryATailJoinsOnToAStandbyThatHasHadNothingSinceAMove(t *testing.T) {
 
 func TestStoryWaitingWritesWorkAsSoonAsAFailoverHasOpenedTheirSpan(t *testing.T) {
 	tellOfKeepers(t, plainFleet(), func(sc *scene) {
-		sc.routes.detained = func(p *rangeCall) bool { // No backfill gets anywhere.
-			pull := pullIn(&p.cmd)
-			return pull != nil && pull.Page != nil
-		}
+		sc.routes.detained = asksForPage
 		sc.loseRegionOf(sc.home)
 		sc.failOver(sc.home, anyLoss)
 		sc.serve(sc.write())

@@ -1,32 +1,41 @@
 package sim
 
 import (
+	"iter"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// repairWithoutStandby has a fleet of two lose a cell for good, and begins a repair, which cannot finish.
-func (sh *shop) repairWithoutStandby() (lost *site) {
+// loseStandby has a fleet of two lose a cell for good. No repair can then finish.
+func (sh *shop) loseStandby() (lost *site) {
 	lost = sh.standbyCell()
 	sh.wait(3 * time.Second)
 	lost.destroy()
 	sh.writeOff(lost)
 	sh.wait(5 * time.Second)
-	driver := shopDriver{sh, sh.now + 10*time.Minute}
-	_, err := sh.inv.Repair(driver, sh.listRows, true)
-	sh.must(err != nil, "a repair finished without a standby that the map still has")
 	return lost
+}
+
+func (sh *shop) repairInVain(list inventory.Lister) {
+	_, err := sh.inv.Repair(shopDriver{sh, sh.now + 10*time.Minute}, list, true)
+	sh.must(err != nil, "a repair finished without a standby that the map still has")
 }
 
 func TestStoryALostCellCanBeForgottenWhileARepairWaitsForIt(t *testing.T) {
 	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
 		order := sh.sell(3, nil, false)
-		lost := sh.repairWithoutStandby()
+		var lost *site
+		sh.repairInVain(func(table inventory.Table) iter.Seq2[kv.Item, error] {
+			if lost == nil { // The shards are closed by now.
+				lost = sh.loseStandby()
+			}
+			return sh.listRows(table)
+		})
 		sh.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: lost.name, All: true})
 		sh.settle()
 		sh.gives("")(sh.inv.Repair(sh.driver(), sh.listRows, true))
@@ -37,13 +46,28 @@ func TestStoryALostCellCanBeForgottenWhileARepairWaitsForIt(t *testing.T) {
 }
 
 func TestStoryARepairThatMustWaitForALostCellStopsNoSales(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "repair-1", Symptom: `a sound shard was left closed`}) {
-		return
-	}
 	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
-		sh.repairWithoutStandby()
+		sh.loseStandby()
+		sh.repairInVain(sh.listRows)
 		err := sh.inv.CheckOpen(sh.driver(), sh.shard().Shard)
 		sh.must(err == nil, "a sound shard was left closed: %v", err)
 		panic(stopped{})
+	})
+}
+
+func TestStoryALostCellCanBeForgottenAfterARepairWasRefused(t *testing.T) {
+	tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+		order := sh.sell(3, nil, false)
+		lost := sh.loseStandby()
+		sh.repairInVain(sh.listRows)
+		for _, s := range sh.chronicle.Map.Shards() {
+			sh.await("the acceptance of the loss", func() error {
+				return sh.inv.AcceptLoss(sh.driver(), s.Shard, uint64(s.Span.LossEpoch))
+			})
+		}
+		sh.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: lost.name, All: true})
+		sh.settle()
+		sh.gives("")(sh.inv.Repair(sh.driver(), sh.listRows, false))
+		sh.mustBe(inventory.Placed, order)
 	})
 }

@@ -67,7 +67,7 @@ func (s Span) Tails() (logs []Keeper) {
 
 // Logs returns every log that must be kept.
 func (s Span) Logs() []Keeper {
-	logs := append(s.Keepers(), s.Tails()...)
+	logs := slices.Concat(s.EarlierKeepers, s.Keepers(), s.Tails())
 	for _, r := range s.RetiredLogs {
 		logs = append(logs, r.Keeper)
 	}

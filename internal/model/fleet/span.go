@@ -66,7 +66,7 @@ type Follower struct {
 	// Due says that an Incoming copy is about to replace a Standby in its own cell.
 	Due bool `json:"due,omitempty"`
 
-	// Candidacy is set for an Incoming copy that was added beside a working Standby in another cell.
+	// Candidacy is set for an Incoming copy that was added beside a Standby in another cell.
 	Candidacy Candidacy `json:"candidacy,omitempty"`
 }
 
@@ -119,7 +119,7 @@ type Span struct {
 	Overtaken Epoch `json:"overtaken,omitempty"`
 
 	// HomeHad is a revision that every range of the Home is known to have had. It is set only while the span has lost the standby
-	// of its epoch. A range with an older role has gone back, and can no longer ask that standby what it lacks, so it stays closed.
+	// of its epoch, or has EarlierKeepers. A range with an older role has gone back, and can no longer ask those what it lacks, so it stays closed.
 	HomeHad Revision `json:"home_had,omitempty"`
 
 	// StandbyLeaving says that the table's policy has no more place for the Standby, so no write may count on it. Disks with
@@ -176,6 +176,10 @@ type Span struct {
 	// acknowledged writes that the Standby lacks, until SpanReport.OldKeeperCovered.
 	Keeper    *Keeper `json:"keeper,omitempty"`
 	OldKeeper *Keeper `json:"old_keeper,omitempty"`
+
+	// EarlierKeepers were the OldKeeper before, the oldest first, and go with it. The home's ranges no longer know of them, so no
+	// failover can apply their logs or be whole meanwhile.
+	EarlierKeepers []Keeper `json:"earlier_keepers,omitempty"`
 
 	RetiredCopies []RetiredCopy `json:"remnants,omitempty"`
 	RetiredLogs   []RetiredLog  `json:"retired_logs,omitempty"`

@@ -59,6 +59,7 @@ func (s Span) CheckFollows(old Span) error {
 		{slices.ContainsFunc(s.Followers(), func(f Follower) bool { return f.Cell == s.Home.Cell }), "a follower in its home's cell"},
 		{slices.ContainsFunc(s.Keepers(), func(k Keeper) bool { return k.Cell == s.Home.Cell || s.System() }), "a keeper in its home's cell, or for jobs"},
 		{!newEpoch && old.WithoutCandidate().Keeper != nil && !slices.ContainsFunc(s.Keepers(), old.Keeper.isNamedLike), "dropped a keeper that may still count"},
+		{len(s.EarlierKeepers) > 0 && s.OldKeeper == nil, "earlier keepers and no old one"},
 		{newEpoch && (s.OldKeeper != nil || s.Keeper != nil && slices.ContainsFunc(old.Keepers(), s.Keeper.isNamedLike)), "a log of two epochs"},
 	} {
 		if rule.broken {

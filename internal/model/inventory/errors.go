@@ -96,9 +96,10 @@ func isTransient(err error) bool {
 	return ok && e.transient
 }
 
+// errClosed advises nothing, because only the shard's keeper knows whether it will open in a moment.
 func errClosed(shard Shard) error {
-	return failf(ShardClosed, "shard %v may lack its last carts, and is closed until the cell that was failed over is back; use another cell for new carts, "+
-		"or see `cellstone status` for whether to open it with `cellstone inventory reopen NAME %s --accept-loss`", shard, shard.Cell)
+	return failf(ShardClosed, "shard %v has yet to reopen after a failover; try again, or use another cell for new carts; "+
+		"if it stays closed, `cellstone status` says what it waits for", shard)
 }
 
 func errNoCart(id CartID) error { return failf(CartNotFound, "there is no cart %v", id) }

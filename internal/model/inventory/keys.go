@@ -33,6 +33,7 @@ const (
 	rowReplaying = "replaying"
 	rowDurable   = "durable"
 	rowFence     = "fence" // It is never written.
+	rowProbe     = "probe" // Nor is this, which is only deleted, in a shard or at an item's home.
 )
 
 func homeKey(item, row string) []byte { return []byte("{" + item + "}/" + row) }

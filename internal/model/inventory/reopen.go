@@ -94,12 +94,14 @@ func (r reopening) attempt() error {
 	if err := r.settle(stillSettled, replaying); err != nil {
 		return err
 	}
-	notInRepair := holdsLossEpoch(r.shard.key(rowSettled))
-	result, err = r.exec(Carts, kv.Command{Ops: append(r.shard.setToLossEpoch(rowOpen, r.lossEpoch), notInRepair)})
-	if result.Code == kv.ConditionFailed {
-		return errClosed(r.shard)
+	opening, notInRepair := r.shard.setToLossEpoch(rowOpen, r.lossEpoch), holdsLossEpoch(r.shard.key(rowSettled))
+	switch result, err = r.exec(Carts, kv.Command{Ops: append(opening, notInRepair)}); {
+	case result.Code != kv.ConditionFailed:
+		return err
+	case result.FailedOp == len(opening):
+		return errInRepair(r.shard)
 	}
-	return err
+	return errClosed(r.shard)
 }
 
 // setToLossEpoch fails if there has been another failover since the reopening began.

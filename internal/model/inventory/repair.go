@@ -3,6 +3,7 @@ package inventory
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -48,12 +49,41 @@ func (inv *Inventory) Repair(d Driver, list Lister, acceptLoss bool) (Report, er
 	return inv.newRepair(d, nil).checkAndRun(list, func(kv.Item) bool { return acceptLoss })
 }
 
-func (r *repair) checkAndRun(list Lister, rule lossRule) (Report, error) {
-	// Sales are not stopped for a repair that could not finish.
-	err := r.inventory.begin(r.Driver).inRounds(len(r.shards), func(c call, i int) error {
-		_, _, err := c.mayClose(r.shards[i], rule)
+// itemProbes is how many positions stand for the table of items, whose spans a repair does not know.
+const itemProbes = 256
+
+// probeTimeout is short, since a span of items that awaits this repair answers nothing.
+const probeTimeout = time.Second
+
+// probeStandbys fails unless the writes of a repair would now be confirmed. It deletes rows that never exist.
+func (c call) probeStandbys(shards []Shard) error {
+	err := c.inRounds(len(shards)+itemProbes, func(c call, i int) error {
+		table, key := Items, homeKey(strconv.Itoa(i), rowProbe)
+		if i < len(shards) {
+			table, key = Carts, shards[i].key(rowProbe)
+		} else if _, err := c.exec(Items, kv.Command{Ops: []kv.Op{get(key)}, Timeout: probeTimeout}); err != nil {
+			return nil
+		}
+		_, err := c.exec(table, c.protected(kv.Op{Kind: kv.Delete, Key: key}))
 		return err
 	})
+	if CodeOf(err) == Unavailable {
+		return failf(Unavailable, "no shard was closed, because a standby confirms no write, and the repair could not finish; see `cellstone status` (%v)", err)
+	}
+	return err
+}
+
+func (r *repair) checkAndRun(list Lister, rule lossRule) (Report, error) {
+	// Sales are not stopped for a repair that could not finish.
+	selling := make([]bool, len(r.shards))
+	err := r.inventory.begin(r.Driver).inRounds(len(r.shards), func(c call, i int) error {
+		_, _, err := c.mayClose(r.shards[i], rule)
+		selling[i] = err == nil && !r.layout.NoStandby && CodeOf(c.inventory.CheckOpen(c.Driver, r.shards[i])) != ShardClosed
+		return err
+	})
+	if err == nil && r.claim == nil && slices.Contains(selling, true) { // A restore has closed the shards already.
+		err = r.inventory.begin(r.Driver).probeStandbys(r.shards)
+	}
 	if err != nil {
 		return Report{}, err
 	}

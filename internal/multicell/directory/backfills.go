@@ -36,7 +36,8 @@ func (d *draft) worthWaitingFor(s fleet.Span, paused time.Duration) bool {
 	work := d.Notes[s.ID].Backfilled
 	home := d.account(s, s.Home.Cell)
 	keepsHomeClosed := home.WaitsFor == s.Incoming.Table && home.Waited >= d.pace.Silence
-	holdsNothingUp := (d.exposed(s) || backfillingAgain(s)) && !keepsHomeClosed
+	standbyWorks := s.Standby != nil && (!d.exposed(s) || d.standing(s, *s.Standby).ready() && !d.outOfTouch(s))
+	holdsNothingUp := (!standbyWorks || backfillingAgain(s)) && !keepsHomeClosed
 	if work.Copy != s.Incoming.Table || s.System() || !holdsNothingUp {
 		return false
 	}

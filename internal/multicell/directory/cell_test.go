@@ -30,6 +30,8 @@ type modelCell struct {
 	rangesCutOff                         bool          // The span manager reports, but can give its ranges no role.
 	behind                               time.Duration // Added to the lag of every stream that ends here.
 
+	slowness time.Duration // Added to the way back of its answers.
+
 	uncounted bool // No home has said that it counts this cell's incoming copies.
 
 	closed *closure // Set once it has restarted, and some standbys keep its homes closed.

@@ -1,6 +1,10 @@
 package directory
 
-import "github.com/cellstone/cellstone/internal/model/fleet"
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+)
 
 // A cause is why a span begins an epoch.
 type cause int
@@ -25,11 +29,11 @@ func (c cause) handsOver() bool { return c == byMove || c == byRescue }
 func (d *draft) beginEpoch(s fleet.Span, why cause, home fleet.Copy) fleet.Span {
 	d.Notes[s.ID] = note{Origin: d.originAfter(s, home.Cell), Began: d.reading()}
 	if !why.handsOver() {
-		s = withRetiredLogs(s, s.Keepers(), s.Epoch)
+		s = withRetiredLogs(s, slices.Concat(s.EarlierKeepers, s.Keepers()), s.Epoch)
 	}
 	s.Epoch, s.Began, s.Home = s.Epoch+1, d.wall, home
 	s.Phase, s.HomeBehind, s.Inherited = fleet.Serving, false, 0
-	s.Standby, s.Incoming, s.Keeper, s.OldKeeper, s.GivenUp = nil, nil, nil, nil, nil
+	s.Standby, s.Incoming, s.Keeper, s.OldKeeper, s.EarlierKeepers, s.GivenUp = nil, nil, nil, nil, nil, nil
 	if why.handsOver() {
 		s.Handover = s.Revision
 	} else {

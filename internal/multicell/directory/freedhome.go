@@ -90,8 +90,8 @@ func (d *draft) finishReinstatement(s fleet.Span) {
 	}
 	later := s.RetiredCopies[i]
 	s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
-	s = withRetiredLogs(s, s.Keepers(), s.Epoch)
-	s.Epoch, s.Keeper, s.OldKeeper = later.Epoch, nil, nil
+	s = withRetiredLogs(s, slices.Concat(s.EarlierKeepers, s.Keepers()), s.Epoch)
+	s.Epoch, s.Keeper, s.OldKeeper, s.EarlierKeepers = later.Epoch, nil, nil, nil
 	d.put(d.beginEpoch(s, byReinstatement, later.Copy), "given back to its later home")
 }
 

@@ -11,7 +11,9 @@ func (d *draft) homeHad(s, old fleet.Span) fleet.Revision {
 	alone := s.Standby == nil && s.Epoch == old.Epoch
 	d.amend(s, func(n *note) { n.LostStandby = alone && (n.LostStandby || old.Standby != nil) })
 	switch {
-	case !alone:
+	case len(s.EarlierKeepers) > len(old.EarlierKeepers): // No range counts the last of those any more.
+		return old.Revision
+	case !alone && len(s.EarlierKeepers) == 0:
 		return 0
 	case d.Notes[s.ID].LostStandby && d.reportsOpen(old):
 		d.amend(s, func(n *note) { n.LostStandby = old.Standby != nil })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // keeperRules choose, replace and drop keepers. They hold to one invariant: each acknowledged write that waited is in the
@@ -38,15 +39,18 @@ func (k keeperRules) tend(s fleet.Span) {
 	}
 	switch {
 	case s.OldKeeper != nil && k.mayDrop(s):
-		s.OldKeeper = nil
+		s.OldKeeper, s.EarlierKeepers = nil, nil
 		k.put(s, "dropped its old keeper")
-	case k.mustGo(s) && (s.OldKeeper == nil || s.Keeper.Candidate):
+	case k.mustGo(s) && (s.OldKeeper == nil || s.Keeper.Candidate || k.mayDisplace(s)):
 		if k.ailing(*s.Keeper) && k.live(s.Keeper.Cell) {
 			until := k.wall.Add(shunInSilences * k.pace.Silence)
 			k.amend(s, func(n *note) { n.Keepers.Shunned, n.Keepers.Until = s.Keeper.Cell, until })
 		}
 		next := k.successor(s)
 		if !s.Keeper.Candidate {
+			if s.OldKeeper != nil {
+				s.EarlierKeepers = append(slices.Clip(s.EarlierKeepers), *s.OldKeeper)
+			}
 			s.OldKeeper = s.Keeper
 		}
 		s.Keeper = nil
@@ -57,6 +61,16 @@ func (k keeperRules) tend(s fleet.Span) {
 	case k.due(s):
 		k.put(k.withKeeper(s, k.choose(s, "")), "has a keeper")
 	}
+}
+
+// maxEarlierKeepers bounds a span's record. A keeper is replaced at most once in each Pace.Silence.
+const maxEarlierKeepers = 16
+
+// mayDisplace reports whether a span's keeper should be replaced although it still has an old one. Until its standby has caught
+// up, no failover is then whole, so that is only for writes that have nothing else to wait for.
+func (k keeperRules) mayDisplace(s fleet.Span) bool {
+	return k.Map.Protocol >= release.Protocol15 && k.ailing(*s.Keeper) && k.successor(s) != "" && len(s.EarlierKeepers) < maxEarlierKeepers &&
+		(s.Standby == nil || !k.standing(s, *s.Standby).ready() || k.outOfTouch(s))
 }
 
 func hasCandidate(s fleet.Span) bool { return s.Keeper != nil && s.Keeper.Candidate }
@@ -208,8 +222,8 @@ func (k keeperRules) forbidden(s fleet.Span, log fleet.Keeper) bool {
 
 // mustGo reports whether a span has a keeper that should be replaced or dismissed.
 //
-// With no working standby, the old keeper would stay for as long as a backfill takes, and no other could be replaced
-// meanwhile. So such a span keeps one that works, wherever it is, and one that nothing could replace.
+// With no working standby, the old keeper would stay for as long as a backfill takes.
+// So such a span keeps one that works, wherever it is, and one that nothing could replace.
 func (k keeperRules) mustGo(s fleet.Span) bool {
 	if s.Keeper == nil {
 		return false
@@ -229,13 +243,14 @@ func (k keeperRules) mustGo(s fleet.Span) bool {
 // mayDrop reports whether an open span can do without its old keeper. With no follower, any later standby will be backfilled
 // with all that the log has. But until then the log has the only second copy, so it goes only if it must.
 func (k keeperRules) mayDrop(s fleet.Span) bool {
-	return k.account(s, s.Home.Cell).OldKeeperCovered || len(s.Followers()) == 0 && k.forbidden(s, *s.OldKeeper)
+	allowed := func(log fleet.Keeper) bool { return !k.forbidden(s, log) }
+	return k.account(s, s.Home.Cell).OldKeeperCovered || len(s.Followers()) == 0 && !allowed(*s.OldKeeper) && !slices.ContainsFunc(s.EarlierKeepers, allowed)
 }
 
 // leaving reports whether a drain must wait for a span's log to leave a cell.
 func (k keeperRules) leaving(s fleet.Span, cellName string) bool {
 	in := func(log *fleet.Keeper) bool { return log != nil && log.Cell == cellName }
-	return in(s.OldKeeper) || in(s.Keeper) && k.mustGo(s)
+	return slices.ContainsFunc(s.EarlierKeepers, func(log fleet.Keeper) bool { return in(&log) }) || in(s.OldKeeper) || in(s.Keeper) && k.mustGo(s)
 }
 
 // writeOff notes that a cell has been failed over, and whether an operator did that.
@@ -262,6 +277,12 @@ func withoutLogsIn(s fleet.Span, cellName string) fleet.Span {
 		if *log != nil && (*log).Cell == cellName {
 			*log = new(**log)
 			(*log).Cell = ""
+		}
+	}
+	s.EarlierKeepers = slices.Clone(s.EarlierKeepers)
+	for i, log := range s.EarlierKeepers {
+		if log.Cell == cellName {
+			s.EarlierKeepers[i].Cell = ""
 		}
 	}
 	if slices.ContainsFunc(s.Tails(), func(log fleet.Keeper) bool { return log.Cell == cellName }) {

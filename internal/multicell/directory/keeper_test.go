@@ -170,10 +170,19 @@ func TestAnOldKeeperStaysUntilTheStandbyHasCaughtUp(t *testing.T) {
 	}
 	next.down = true
 	k.run(time.Minute)
-	k.expectKeepers(next.name, k.keeper.name)
-	k.standby.down = false
+	if s := k.record(); k.cell(s.Keeper.Cell).down || s.OldKeeper.Cell != next.name || len(s.EarlierKeepers) != 1 || s.EarlierKeepers[0].Cell != k.keeper.name || s.HomeHad == 0 {
+		t.Fatalf("after a second dead keeper, got %+v", s)
+	}
+	k.standby.down, next.down, k.keeper.down = false, false, false
+	k.cell(k.record().Home.Cell).coversNoLog = true
 	k.run(5 * time.Second)
-	if s := k.record(); s.OldKeeper != nil || k.cell(s.Keeper.Cell).down {
+	rehearsal := adminapi.FailoverRequest{Cell: k.record().Home.Cell, MaxLoss: time.Hour, DryRun: true}
+	if _, err := perform[adminapi.Failover](k.world, MethodFailover, rehearsal); codeOf(err) != adminapi.CodeUnknownLoss {
+		t.Fatalf("a failover that could not read the first log gives %v", err)
+	}
+	k.cell(rehearsal.Cell).coversNoLog = false
+	k.run(5 * time.Second)
+	if s := k.record(); len(s.Logs()) != 1 || s.HomeHad != 0 || k.cell(s.Keeper.Cell).down {
 		t.Fatalf("got %+v", describeSpan(s))
 	}
 }

@@ -197,7 +197,7 @@ func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 	first := s.Standby == nil && s.Revision.Count() == revisionCreated
 	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Backfill: true, Added: d.nextRevision(s), Replaces: !first}
 	s.Incoming.HomeRanges = d.cells[s.Home.Cell].spans[s.ID].Ranges
-	if !d.exposed(s) && !backfillingAgain(s) {
+	if s.Standby != nil && !backfillingAgain(s) { // One that was written off may come back.
 		s.Incoming.Candidacy = fleet.Candidate
 	}
 	d.put(s, "backfilling")

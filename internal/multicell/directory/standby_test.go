@@ -363,3 +363,28 @@ func TestALagLimitHoldsForASpanThatLostItsStandbyUnderFolderFormat7(t *testing.T
 		t.Errorf("the promoted span takes writes beyond its lag limit: %+v", bare)
 	}
 }
+
+func TestNoAnswerCallsAStandbyDamagedBecauseItsBackfillEndedMeanwhile(t *testing.T) {
+	w := settledWorld(t, 1)
+	w.cell("west-1").slowness = PollPatience - 3*hop
+	begin[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "west-1"})
+	var overviews []*errand[Overview]
+	var rehearsals []*errand[adminapi.Failover]
+	for range 300 {
+		overviews = append(overviews, begin[Overview](w, MethodOverview, MapRequest{}))
+		rehearsals = append(rehearsals, begin[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: "east-1", MaxLoss: time.Hour, DryRun: true}))
+		w.run(2 * hop)
+	}
+	w.mustSettle(time.Minute)
+	if left := (ledger{Map: w.stored}).spans(standingByIn("west-1")); len(left) > 0 {
+		t.Fatalf("west-1 still stands by for %v", left)
+	}
+	for i, o := range overviews {
+		if o.err != nil || slices.ContainsFunc(o.reply.Streams, func(s adminapi.StreamStatus) bool { return s.Damaged }) {
+			t.Fatalf("overview %d has %+v, %v", i, o.reply.Problems, o.err)
+		}
+		if err := rehearsals[i].err; err != nil {
+			t.Fatalf("dry run %d is refused: %v", i, err)
+		}
+	}
+}

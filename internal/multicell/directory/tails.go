@@ -35,6 +35,9 @@ func (s sighting) log(span fleet.Span, k fleet.Keeper) (_ fleet.LogReport, heard
 // The reports are from different moments, and a log is trimmed as the standby goes on. So its Start shows a gap only beside a
 // broken stream, which stands still. A standby that is cut off does not know that it is broken, but the log has then Missed entries.
 func checkLogs(s fleet.Span, sightings map[string]sighting) (worst logFault, culprit fleet.Keeper) {
+	if len(s.EarlierKeepers) > 0 {
+		return logDisjoint, *s.OldKeeper
+	}
 	standby := sightings[s.Standby.Cell].standing(s, *s.Standby)
 	reached := standby.stream.Watermark
 	for _, k := range s.WithoutCandidate().Keepers() {

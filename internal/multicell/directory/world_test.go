@@ -194,7 +194,8 @@ func (w *world) Exec(to string, cmd kv.Command, timeout time.Duration, done func
 			methods := w.current.Methods()
 			w.leader.Go(func(t *actor.Task) { reply(methods.Serve(t, &cmd)) })
 		case !c.down && !c.cutFromDirectory && c.addressed():
-			reply(c.methods().Serve(nil, &cmd))
+			result := c.methods().Serve(nil, &cmd)
+			w.after(hop+c.slowness, func() { answer(result) })
 		}
 	})
 }

@@ -24,6 +24,11 @@ func (m maps) layout(name string) (layout inventory.Layout) {
 	return layout
 }
 
+// HomedIn returns a cell's shards by the fleet's map, or by its own if it stands alone. The other map is nil.
+func HomedIn(cellName string, m *fleet.Map, alone *cell.Map) []fleet.PlacedShard {
+	return maps{m, alone}.shardsHomedIn(cellName)
+}
+
 func (m maps) shardsHomedIn(cellName string) (shards []fleet.PlacedShard) {
 	if m.alone == nil {
 		return slices.DeleteFunc(m.fleet.Shards(), func(s fleet.PlacedShard) bool { return s.Span.Home.Cell != cellName })

@@ -55,7 +55,7 @@ func (e *Manager) logsOf(s fleet.Span) (logs []heldLog) {
 			logs = append(logs, l)
 		}
 	}
-	for _, k := range s.Keepers() {
+	for _, k := range slices.Concat(s.EarlierKeepers, s.Keepers()) {
 		add(k, s.Epoch, heldLog{LossEpoch: s.LossEpoch})
 	}
 	for _, r := range s.RetiredCopies {

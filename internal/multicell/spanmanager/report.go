@@ -114,6 +114,11 @@ func (e *Manager) watchStreams(t *actor.Task) {
 			}
 		}
 	})
+	for id, news := range e.streams {
+		if _, asked := latest[id]; asked && news.askedAt > latest[id].askedAt { // A later round has ended first.
+			latest[id] = news
+		}
+	}
 	e.streams = latest
 	t.Until(actor.Forever, watchingLogs.Ended)
 }

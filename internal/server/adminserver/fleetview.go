@@ -44,8 +44,8 @@ func (c *fleetView) status() adminapi.Status {
 	for _, p := range c.Problems {
 		status.Problems = append(status.Problems, c.explain(p))
 	}
-	status.Policy, status.ClosedShards = c.Policy, c.closedShards
-	status.Problems = append(status.Problems, shardProblems(c.closedShards)...)
+	status.Policy = c.Policy
+	noteClosedShards(&status, c.allClosedShards())
 	for _, member := range c.members() {
 		c.addCell(&status, member)
 	}
@@ -57,6 +57,20 @@ func (c *fleetView) status() adminapi.Status {
 	status.Verdict = c.verdict(status, slices.Concat(c.unleasedHomes(), c.closedHomes(), c.waitingHomes()))
 	status.Headroom = capacity.Forecast(c.Map, status)
 	return status
+}
+
+// allClosedShards joins the shards that a failover may have closed with those that their cells have found in a repair.
+func (c *fleetView) allClosedShards() []adminapi.ShardStatus {
+	closed := slices.Clone(c.closedShards)
+	for _, member := range c.Map.Cells {
+		for _, s := range c.cells[member.Name].ClosedShards {
+			same := func(other adminapi.ShardStatus) bool { return other.Inventory == s.Inventory && other.Shard == s.Shard }
+			if !c.cells[member.Name].silent && !slices.ContainsFunc(closed, same) {
+				closed = append(closed, s)
+			}
+		}
+	}
+	return closed
 }
 
 // setNamesakesAside counts a cell as silent if the cell that answered to its name is another, and returns a problem for each.
@@ -169,7 +183,7 @@ func (c *fleetView) problemsIn(name string) []adminapi.Problem {
 	if c.cells[name].silent {
 		return []adminapi.Problem{{Code: adminapi.CodeCellUnreachable, Cell: name, Message: c.describeSilence(name)}}
 	}
-	problems := slices.Clone(c.cells[name].Problems)
+	problems := slices.DeleteFunc(slices.Clone(c.cells[name].Problems), func(p adminapi.Problem) bool { return p.Code == adminapi.CodeShardClosed })
 	for i := range problems {
 		if problems[i].Cell = name; !isWait(problems[i]) { // That names its cell.
 			problems[i].Message = name + ": " + problems[i].Message
@@ -199,6 +213,8 @@ func verdict(status adminapi.Status, stopped []string) string {
 		return fmt.Sprintf("Some keys are out of reach, in %s.", strings.Join(down, ", "))
 	case full >= 0:
 		return fmt.Sprintf("Some writes are refused, because disks are nearly full in %s.", status.Problems[full].Cell)
+	case closedShardsVerdict(status) != "":
+		return closedShardsVerdict(status)
 	case len(withoutMetadata) > 0:
 		return fmt.Sprintf("The fleet serves its keys, but the metadata range of %s does not answer, so jobs and repairs wait there.",
 			strings.Join(withoutMetadata, ", "))

@@ -56,6 +56,8 @@ func (d *Server) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	var taskNodes []engine.NodeStatus
 	asking.Go(func() { d.refreshPostings(ctx) })
 	asking.Go(func() { taskNodes = d.taskNodes(ctx) })
+	var inRepair []adminapi.ShardStatus
+	asking.Go(func() { inRepair = d.shardsInRepair(ctx) })
 	var waits []fleet.Wait
 	if d.cfg.Waits != nil {
 		asking.Go(func() { waits = d.cfg.Waits(ctx) })
@@ -69,6 +71,9 @@ func (d *Server) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	}
 	noteTasks(status.Nodes, taskNodes)
 	noteWaits(&status, waits)
+	if noteClosedShards(&status, inRepair); len(inRepair) > 0 && status.HasQuorum() && status.Cells[0].CanLose >= 0 {
+		status.Verdict = closedShardsVerdict(status)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, n := range status.Nodes {

@@ -34,6 +34,7 @@ import (
 type Cell interface {
 	Handler() http.Handler
 	Status(context.Context) (adminapi.Status, error)
+	Map() *cell.Map
 	Refresh(context.Context) (*cell.Map, error)
 
 	// These are for a cell that stands alone.

@@ -48,11 +48,33 @@ func (d *Server) closedShards(ctx context.Context, m *fleet.Map) []adminapi.Shar
 	return slices.DeleteFunc(statuses, func(s adminapi.ShardStatus) bool { return s.State == adminapi.ShardOpen })
 }
 
-func shardProblems(closed []adminapi.ShardStatus) (problems []adminapi.Problem) {
-	for _, s := range closed {
-		problems = append(problems, adminapi.Problem{Code: adminapi.CodeShardClosed, Message: fmt.Sprint(s)})
+// shardsInRepair returns those in the node's own cell that a repair or a restore has closed. No map shows that.
+func (d *Server) shardsInRepair(ctx context.Context) []adminapi.ShardStatus {
+	var homed []fleet.PlacedShard
+	if !d.alone() {
+		homed = shardkeeper.HomedIn(d.cfg.Name, d.knownMap(), nil)
+	} else if m := d.cfg.Cell.Map(); m != nil {
+		homed = shardkeeper.HomedIn(d.cfg.Name, nil, m)
 	}
-	return problems
+	statuses, _ := d.askShards(ctx, statusPatience, shardkeeper.MethodStatus, homed, true)
+	return slices.DeleteFunc(statuses, func(s adminapi.ShardStatus) bool { return s.State != adminapi.ShardInRepair })
+}
+
+// noteClosedShards adds to a status the shards that take no carts.
+func noteClosedShards(status *adminapi.Status, closed []adminapi.ShardStatus) {
+	status.ClosedShards = closed
+	for _, s := range closed {
+		status.Problems = append(status.Problems, adminapi.Problem{Code: adminapi.CodeShardClosed, Message: fmt.Sprint(s)})
+	}
+}
+
+// closedShardsVerdict returns a sentence, or "" if no shard is known to be closed.
+func closedShardsVerdict(status adminapi.Status) string {
+	i := slices.IndexFunc(status.ClosedShards, func(s adminapi.ShardStatus) bool { return s.State != adminapi.ShardUnknown })
+	if i < 0 {
+		return ""
+	}
+	return fmt.Sprintf("Some carts are refused, because shards of inventory %s are closed.", status.ClosedShards[i].Inventory)
 }
 
 // reopen serves adminapi.MethodReopen.
@@ -61,10 +83,11 @@ func (d *Server) reopen(ctx context.Context, req adminapi.ReopenRequest) ([]admi
 		return nil, err
 	}
 	m := d.knownMap()
-	if _, exists := m.InventoryLayout(req.Inventory); !exists {
+	layout, exists := m.InventoryLayout(req.Inventory)
+	if !exists {
 		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_inventory", "there is no inventory %q", req.Inventory).Advise("See `cellstone inventory list`.")
 	}
-	if _, exists := m.Cell(req.Cell); !exists {
+	if _, exists := m.Cell(req.Cell); !exists && !slices.Contains(layout.Cells, req.Cell) { // A restore keeps the shards of any cell.
 		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_cell", "the fleet has no cell named %q", req.Cell)
 	}
 	shards := slices.DeleteFunc(m.Shards(), func(s fleet.PlacedShard) bool { return s.Inventory != req.Inventory || s.Cell != req.Cell })

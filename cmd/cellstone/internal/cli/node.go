@@ -69,10 +69,14 @@ func drained(cellName, name string) adminapi.Goal {
 			return "waiting for the metadata range"
 		}
 		node, _ := findNode(status, cellName+"/"+name)
+		stopsWithIt := func(n adminapi.NodeStatus) bool { return n.Cell == cellName && n.Machine == name && n.Replicas > 0 }
+		if i := slices.IndexFunc(status.AllNodes(), stopsWithIt); i >= 0 && node.Replicas == 0 {
+			node = status.AllNodes()[i]
+		}
 		if node.Replicas == 0 {
 			return awaitedTasks(status, cellName, node)
 		}
-		line := fmt.Sprintf("%s still holds %s", name, count(node.Replicas, "replica"))
+		line := fmt.Sprintf("%s still holds %s", node.Name, count(node.Replicas, "replica"))
 		if !node.Draining {
 			return line + ", and is not draining"
 		}

@@ -11,10 +11,6 @@ const verdict = `BUG: .+`
 var scripts = []script{
 	// Wrong answers.
 	{command: "fleetrec-6-lag-limit-admits-writes-far-beyond-it.py", bug: knownbug.Bug{ID: "fleetrec-6", Symptom: verdict, Soak: true}},
-	{command: "ops-5-status-is-healthy-while-every-shard-is-closed.py", bug: knownbug.Bug{ID: "ops-5", Symptom: verdict, Soak: true}},
-	{command: "fleetrec-7-status-calls-a-sound-standby-damaged.py", bug: knownbug.Bug{ID: "fleetrec-7", Symptom: verdict, Soak: true}},
-	{command: "user-6-durable-shard-is-called-closed-until-its-cell-returns.py", bug: knownbug.Bug{ID: "user-6", Symptom: verdict, Soak: true}},
-	{command: "user-7-drained-machine-still-holds-every-replica.py", bug: knownbug.Bug{ID: "user-7", Symptom: verdict, Soak: true}},
 	{command: "page-1-console-says-that-orders-stop-beside-a-returned-cell.py", bug: knownbug.Bug{ID: "page-1", Symptom: verdict, Soak: true}},
 	{command: "page-2-console-calls-healthy-cells-out-of-reach.py", bug: knownbug.Bug{ID: "page-2", Symptom: verdict, Soak: true}},
 
@@ -30,10 +26,7 @@ var scripts = []script{
 	{command: "store-8-deletes-on-a-full-disk-close-the-cell-for-good.py", bug: knownbug.Bug{ID: "store-8", Symptom: verdict, Soak: true}},
 	{command: "shown-20-full-disk-never-trims-its-feed.py", bug: knownbug.Bug{ID: "shown-20", Symptom: verdict, Soak: true}},
 	{command: "shown-11-failed-conditions-fill-the-disks.py", bug: knownbug.Bug{ID: "shown-11", Symptom: verdict, Soak: true}},
-	{command: "fleetrec-11-waiting-writes-stall-beside-a-working-standby.py", bug: knownbug.Bug{ID: "fleetrec-11", Symptom: verdict, Soak: true}},
-	{command: "shown-10-second-dead-keeper-is-not-replaced.py", bug: knownbug.Bug{ID: "shown-10", Symptom: verdict, Soak: true}},
 	{command: "store-1-expiring-cold-keys-stall-every-write.py", realDisk: true, bug: knownbug.Bug{ID: "store-1", Symptom: verdict, Soak: true}},
-	{command: "ops-6-restored-shards-cannot-be-reopened.py", bug: knownbug.Bug{ID: "ops-6", Symptom: verdict, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 	{command: "store-2-standing-word-waits-for-a-hung-disk.py", realDisk: true, bug: knownbug.Bug{ID: "store-2", Symptom: verdict, Soak: true}},
