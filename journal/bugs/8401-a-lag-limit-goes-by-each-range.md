@@ -1,9 +1,8 @@
 # A lag limit goes by each range, and not by its stream
 
 - Bug: fleetrec-6
-- Status: open
+- Status: [fixed](9103-a-lag-limit-goes-by-the-whole-span.md)
 - Found by: an independent test of fleets and their recovery
-- Test: its script in `internal/lab/knownbug/reproduce/testdata`
 
 ## How it showed
 

@@ -271,3 +271,47 @@ func TestStoryWaitingWritesOutlastOneKeeperAfterAnotherDuringABackfill(t *testin
 		})
 	}
 }
+
+func TestStoryALagLimitStopsTheQuietRangesOfASpanToo(t *testing.T) {
+	for name, tell := range map[string]func(*testing.T, fleetSettings, func(*scene)){"with a keeper": tellOfKeepers, "with none": tellOfFleet} {
+		for fault, cutsOneRange := range map[string]bool{"the links are cut": false, "one range is not copied": true} {
+			t.Run(name+" "+fault, func(t *testing.T) {
+				tell(t, plainFleet(), func(sc *scene) {
+					sc.shoppers.running = false
+					sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(500))})
+					sc.splitHomeRange(sc.span())
+					sc.settle()
+					early := sc.write()
+					stuck := sc.home.rangeAt(sc.span().Home.Table, early.cmd.Position())
+					elsewhere := func() *purchase {
+						for {
+							if p := sc.shoppers.newShopper(nil).write(sc.listIn(sc.span()), false); sc.home.rangeAt(sc.span().Home.Table, p.cmd.Position()).ID != stuck.ID {
+								return p
+							}
+						}
+					}
+					for range 5 { // A span at rest overstates its lag by more than the limit.
+						sc.wait(sc.around(time.Second, 4*time.Second))
+						answer := sc.answerTo(elsewhere())
+						sc.must(answer.Code == kv.OK, "with no fault, a write was answered %v", answer.Code)
+					}
+					sc.serve(sc.write())
+					sc.wait(200 * ms)
+					if cutsOneRange {
+						sc.routes.detained = func(p *rangeCall) bool {
+							return p.cmd.IsInternal() && stuck.Bounds.Contains(p.cmd.Table, p.cmd.Position())
+						}
+					} else {
+						sc.part(sc.home, sc.standby, sc.third)
+					}
+					sc.answerTo(early)
+					sc.wait(2 * time.Second)
+					answer := sc.answerTo(elsewhere())
+					sc.must(answer.Code == kv.Lagging, "beside a write that has waited too long, one was answered %v", answer.Code)
+					sc.routes.heal()
+					sc.expect("writes were taken again", func() bool { sc.wait(100 * ms); return sc.answerTo(elsewhere()).Code == kv.OK })
+				})
+			})
+		}
+	}
+}

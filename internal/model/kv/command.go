@@ -166,6 +166,9 @@ type Command struct {
 	// Finishes marks a step that places or cancels a cart which has been begun. Under load it goes ahead of its range's new work.
 	Finishes bool
 
+	// Lagging is not sent. A range's leader sets it for a write that found its span beyond the table's lag limit.
+	Lagging bool
+
 	// SharedTable is not sent. A node sets it to the table's name if Table is a group of shared tables.
 	SharedTable string
 	PurgesKnown uint32 // With SharedTable: how many of its group's the node knows of. See sharedtable.Purge.

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/release"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -37,6 +39,10 @@ type section struct {
 	through  kv.Timestamp // As stored.
 	verified bool
 	need     kv.Timestamp // The last entry that any range has told of.
+
+	// These are for a table with a lag limit. The log has all that the span acknowledged before whole, as of wholeAt.
+	limited        bool
+	whole, wholeAt time.Duration
 }
 
 // A line is the pulls of one part.
@@ -61,6 +67,10 @@ type line struct {
 
 	// The range had no later entry than sampleLast at its Time sampleTime. Once that is stored, the time becomes fresh.
 	sampleLast, sampleTime, fresh kv.Timestamp
+
+	// These are on the keeper's clock: when those two were asked for, and when the last open answer came, which had heardTime.
+	sampleAsked, freshAsked, heardAt time.Duration
+	heardTime                        kv.Timestamp
 }
 
 // An arrival is an answer that has yet to be stored.
@@ -117,6 +127,9 @@ func (k *keeper) makeSections(m *fleet.Map) {
 		}
 		s := &section{home: span.Home.Cell, bounds: span.Bounds(span.Home), epoch: span.Epoch}
 		s.counts = keeps(span.WithoutCandidate(), k.log)
+		table, _ := m.Table(span.Table)
+		_, _, ofInventory := inventory.SplitTableName(span.Table)
+		s.limited = table.LagLimit > 0 && !ofInventory
 		for _, l := range k.lines {
 			if l.part.overlaps(s.bounds) {
 				l.section, s.lines, s.need = s, append(s.lines, l), max(s.need, l.last)
@@ -179,10 +192,11 @@ func (k *keeper) pull(t *actor.Task, l *line, rests bool) bool {
 	if answer.Uncompared && !l.uncompared || answer.Open && !s.verified && !l.claim.made {
 		k.post.rouse(t)
 	}
+	l.heardAt, l.heardTime = t.Now(), answer.Time
 	l.actual, l.leadership, l.uncompared = answer.Bounds, answer.Leadership, answer.Uncompared
 	a := arrival{line: l, part: part, has: part.LogExtent, ahead: answer.Ahead}
 	if answer.Open {
-		k.note(t, l, &keep, &answer)
+		k.note(t, l, &keep, &answer, began)
 		// A full log confirms nothing more, so a gap would only spoil what it has.
 		if !part.frozen() && !(full && answer.Has.Missed > part.Missed) {
 			a.has, a.entries = answer.Has, entries
@@ -227,11 +241,29 @@ func (a *arrival) isWorthStoring(s *section, full bool) bool {
 		a.ahead && !before.Ahead || !s.verified && a.line.claim.made
 }
 
+// ripen makes a line's sample fresh, once the log has stored that much.
+func (l *line) ripen() {
+	if l.sampleLast <= l.section.through {
+		l.fresh, l.sampleTime = max(l.fresh, l.sampleTime), 0
+		l.freshAsked = max(l.freshAsked, l.sampleAsked)
+	}
+}
+
+// wholeAsOf returns section.whole, or zero. It goes through the lines only now and then, since each of them asks.
+func (s *section) wholeAsOf(now time.Duration) time.Duration {
+	if now-s.wholeAt >= 10*time.Millisecond {
+		s.whole, s.wholeAt = now, now
+		for _, l := range s.lines {
+			l.ripen()
+			s.whole = min(s.whole, l.freshAsked)
+		}
+	}
+	return s.whole
+}
+
 func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 	s := l.section
-	if l.sampleLast <= s.through {
-		l.fresh, l.sampleTime = max(l.fresh, l.sampleTime), 0
-	}
+	l.ripen()
 	keep := eval.Keep{
 		Bounds: keyspace.Bounds{Table: s.bounds.Table, First: l.part.First, Last: l.part.Last}, Epoch: s.epoch, Log: k.log,
 		Has: l.part.LogExtent, Limit: l.limit, Room: max(l.limit, restingLimit), Now: t.Wall(),
@@ -239,6 +271,11 @@ func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 	}
 	if s.counts {
 		keep.Copied, keep.Fresh = s.through, l.fresh
+	}
+	if s.counts && s.limited && l.heardTime != 0 && release.IsActive(release.Protocol15) {
+		if whole := s.wholeAsOf(t.Now()); whole != 0 {
+			keep.Whole = l.heardTime.Add(-max(0, t.AgeOf(whole)-(t.Now()-l.heardAt)))
+		}
 	}
 	if l.part.Closed < s.need {
 		keep.AtLeast = s.need
@@ -252,13 +289,17 @@ func (k *keeper) newKeep(t *actor.Task, l *line) eval.Keep {
 }
 
 // note takes what an open range has said of itself.
-func (k *keeper) note(t *actor.Task, l *line, keep *eval.Keep, answer *eval.Kept) {
-	if whole := answer.Bounds.Last >= keep.Bounds.Last; whole && (!l.claim.made || answer.Last < l.claim.sent) {
+func (k *keeper) note(t *actor.Task, l *line, keep *eval.Keep, answer *eval.Kept, asked time.Duration) {
+	whole := answer.Bounds.Last >= keep.Bounds.Last
+	if whole && (!l.claim.made || answer.Last < l.claim.sent) {
 		l.claim = claim{made: true, sent: answer.Last}
 	}
 	l.nextSize, l.told = answer.NextSize, keep.Copied
 	if l.sampleTime == 0 {
 		l.sampleLast, l.sampleTime = answer.Last, answer.Time
+		if whole {
+			l.sampleAsked = asked
+		}
 	}
 	if answer.Spare && l.section != nil && l.section.verified {
 		return

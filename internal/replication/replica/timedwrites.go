@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // This file makes a timed write wait for one round trip to a majority of its range, before it joins the queue. A write
@@ -26,6 +29,7 @@ type timedWrites struct {
 	asked    int    // How many of them arrived before the ReadIndex that is under way. Zero if none is.
 	number   uint64 // Of that ReadIndex.
 	answered bool   // A majority has answered it.
+	woke     bool   // The span's standby and keeper have been woken for them.
 }
 
 // mustWait reports whether a request is a timed write, or would otherwise overtake one on its tag.
@@ -95,7 +99,7 @@ func (t *leaderState) confirmTimedWrites(number uint64) {
 // advanceTimedWrites queues the requests whose wait is over, and begins a round trip for the rest, unless one is under way.
 func (t *leaderState) advanceTimedWrites() {
 	r, w := t.replica, &t.timedWrites
-	if w.answered && !r.env.Host.CellTimeIsBehind() {
+	if w.answered && !r.env.Host.CellTimeIsBehind() && t.judgeLag() {
 		for _, req := range w.takeAsked() {
 			t.enqueueAfterWait(req)
 		}
@@ -111,6 +115,38 @@ func (t *leaderState) advanceTimedWrites() {
 		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, w.number))
 	}
 }
+
+// lagPatience is the longest that a write waits to hear that its span is within the lag limit.
+const lagPatience = 2 * time.Second
+
+// judgeLag marks each write whose round trip is over as Lagging or not, and reports whether none of them need wait any longer.
+func (t *leaderState) judgeLag() (done bool) {
+	r, w := t.replica, &t.timedWrites
+	if r.state.Meta.Span.Role.LagLimit == 0 {
+		return true
+	}
+	awaited, doubted, until := false, false, r.now()+lagPatience
+	for _, req := range w.waiting[:w.asked] {
+		verdict := eval.AwaitsWord
+		if t.eval != nil {
+			verdict = t.eval.JudgeLag(&req.Command, r.now()-req.arrived, r.env.Host.Time())
+		}
+		req.Command.Lagging = verdict != eval.WithinLimit && !req.Command.OfInventory
+		awaited, doubted = awaited || req.Command.Lagging && verdict == eval.AwaitsWord, doubted || req.Command.Lagging
+		until = min(until, req.arrived+min(lagPatience, cmp.Or(req.Command.Timeout/2, lagPatience))) // Its sender must get the refusal.
+	}
+	if doubted && !w.woke {
+		w.woke = true
+		r.env.Host.WakeStreams(r.state.Range.Bounds)
+	}
+	if done = !awaited || r.now() >= until; !done {
+		r.wakeBy(min(until, r.now()+lagRecheck))
+	}
+	return done
+}
+
+// lagRecheck is how soon a waiting write notices the word that it needs.
+const lagRecheck = 5 * time.Millisecond
 
 // enqueueAfterWait counts the wait against the request's timeout.
 func (t *leaderState) enqueueAfterWait(req *Request) {

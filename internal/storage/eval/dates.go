@@ -114,7 +114,7 @@ func (e *Evaluator) dropStandbyLead() {
 	case e.leadOver(rowsTime) != 0:
 		meta.setTime(rowsTime)
 		e.deadStretches = nil
-		e.vouched = confirmations{} // They were measured on the time that has just been given up.
+		e.vouched, e.logged = confirmations{}, confirmation{} // They were measured on the time that has just been given up.
 	case rowsTime.Sub(meta.Time) > maxSlowedLead:
 		// The cell time has stepped forward, so the lead may have come from clocks that were behind.
 		meta.Span.KeptLead = e.lead()

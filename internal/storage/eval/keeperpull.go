@@ -39,6 +39,9 @@ type Keep struct {
 	Copied kv.Timestamp    `json:"copied,omitempty"`
 	Fresh  kv.Timestamp    `json:"fresh,omitempty"`
 
+	// Whole is for a table with a lag limit. The log has all that any range of the span wrote before this Time of Leadership.
+	Whole kv.Timestamp `json:"whole,omitempty"`
+
 	// Leadership names a leader that has checked all that the log has of the range. A cold range opens only after that.
 	Leadership time.Duration `json:"leadership,omitempty"`
 
@@ -174,6 +177,9 @@ func (p keeperPull) acknowledge(k *Keeper) error {
 	keepers := &span.Backlog.Keepers
 	if p.Covers.First <= e.bounds.First && e.bounds.Last <= p.Covers.Last {
 		k.Copied, keepers.Fresh = max(k.Copied, p.Copied), max(keepers.Fresh, min(p.Fresh, e.batch.Meta.Time))
+		if p.Whole != 0 && p.Leadership == e.opened {
+			e.logged = confirmation{k.Log, min(p.Whole, e.batch.Meta.Time)}
+		}
 	}
 	if !span.hasGap() {
 		keepers.Gap = 0

@@ -10,7 +10,6 @@ const verdict = `BUG: .+`
 // When a bug is fixed, remove its entries here, and the files in testdata and load that no other entry needs.
 var scripts = []script{
 	// Wrong answers.
-	{command: "fleetrec-6-lag-limit-admits-writes-far-beyond-it.py", bug: knownbug.Bug{ID: "fleetrec-6", Symptom: verdict, Soak: true}},
 	{command: "page-1-console-says-that-orders-stop-beside-a-returned-cell.py", bug: knownbug.Bug{ID: "page-1", Symptom: verdict, Soak: true}},
 	{command: "page-2-console-calls-healthy-cells-out-of-reach.py", bug: knownbug.Bug{ID: "page-2", Symptom: verdict, Soak: true}},
 

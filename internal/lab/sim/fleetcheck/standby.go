@@ -48,14 +48,14 @@ func (c *Chronicle) checkHomeLag(a *answer) error {
 	return nil
 }
 
-// checkLagLimit is P15: a range takes no write while it has one waiting that is
+// checkLagLimit is P15: a span takes no write while it has one waiting that is
 // older than its table allows.
 func (c *Chronicle) checkLagLimit(a *answer) {
 	table, _ := c.Map.Table(a.List.Table)
 	if table.LagLimit == 0 || a.lag == 0 && c.waived(a) || c.overLimit != nil {
 		return
 	}
-	waiting := func(ack *answer) bool { return ack.List == a.List && len(ack.Write.copies) == 0 && !c.keeperHas(ack) }
+	waiting := func(ack *answer) bool { return len(ack.Write.copies) == 0 && !c.keeperHas(ack) }
 	if ack := c.oldestMissing(a.span, a.Arrived-table.LagLimit, waiting); ack != nil {
 		c.overLimit = fmt.Errorf("beyond the lag limit of %v: %v, while no follower had %v", table.LagLimit, a, ack)
 	}
