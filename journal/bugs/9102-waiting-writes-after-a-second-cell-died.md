@@ -30,8 +30,8 @@ The cost: while the list is not empty, a failover needs `--accept-unknown-loss` 
 
 ## A repair that could not finish
 
-A repair closed every shard, and only then found that a standby was down. It now first has a write confirmed in each shard, and at 256 positions of the items, and is refused if one is not. The writes delete rows that never exist.
+A repair closed every shard, and only then found that a standby was down. It now first has a write confirmed in each shard, and at eight positions of the items for each cell, and is refused if one is not. The writes delete rows that never exist.
 
-A standby that dies during a repair still leaves the shards closed. The positions miss a span of under 1/256 of the items about every third time, and a span that does not answer a read is skipped, since it may be closed for this very repair.
+A standby that dies during a repair still leaves the shards closed. The positions can miss a small span, and the items are skipped once one does not answer a read, since it may be closed for this very repair. If no shard is open, nothing is tried.
 
 `TestStoryALostCellCanBeForgottenWhileARepairWaitsForIt` used the bug to set its scene. It now loses the cell once the repair has closed the shards.

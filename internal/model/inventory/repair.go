@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -49,19 +50,23 @@ func (inv *Inventory) Repair(d Driver, list Lister, acceptLoss bool) (Report, er
 	return inv.newRepair(d, nil).checkAndRun(list, func(kv.Item) bool { return acceptLoss })
 }
 
-// itemProbes is how many positions stand for the table of items, whose spans a repair does not know.
-const itemProbes = 256
+// itemProbes is how many positions, for each cell, stand for the table of items. A repair does not know its spans.
+const itemProbes = 8
 
 // probeTimeout is short, since a span of items that awaits this repair answers nothing.
 const probeTimeout = time.Second
 
 // probeStandbys fails unless the writes of a repair would now be confirmed. It deletes rows that never exist.
 func (c call) probeStandbys(shards []Shard) error {
-	err := c.inRounds(len(shards)+itemProbes, func(c call, i int) error {
+	var itemsClosed atomic.Bool
+	err := c.inRounds(len(shards)+itemProbes*len(c.layout.Cells), func(c call, i int) error {
 		table, key := Items, homeKey(strconv.Itoa(i), rowProbe)
 		if i < len(shards) {
 			table, key = Carts, shards[i].key(rowProbe)
+		} else if itemsClosed.Load() {
+			return nil
 		} else if _, err := c.exec(Items, kv.Command{Ops: []kv.Op{get(key)}, Timeout: probeTimeout}); err != nil {
+			itemsClosed.Store(true)
 			return nil
 		}
 		_, err := c.exec(table, c.protected(kv.Op{Kind: kv.Delete, Key: key}))
