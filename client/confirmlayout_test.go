@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,10 +18,11 @@ func TestOnlyAServingHomeCanDenyACellOfAnInventory(t *testing.T) {
 		cell    string
 		outcome error
 	}{
-		"a new cell":                    {cell: "south"},
-		"a new cell beside a dead home": {stopped: []string{"east"}, cell: "south"},
-		"no such cell":                  {cell: "mars", outcome: ErrInvalid},
-		"no home serves":                {stopped: []string{"east", "north"}, cell: "south", outcome: ErrRefused},
+		"a new cell":                              {cell: "south"},
+		"a new cell beside a dead home":           {stopped: []string{"east"}, cell: "south"},
+		"no such cell":                            {cell: "mars", outcome: ErrInvalid},
+		"a cell that only the store has heard of": {cell: "venus", outcome: ErrRefused},
+		"no home serves":                          {stopped: []string{"east", "north"}, cell: "south", outcome: ErrRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleetStory(t, func(t *testing.T, f *fakeFleet) {
@@ -30,11 +32,13 @@ func TestOnlyAServingHomeCanDenyACellOfAnInventory(t *testing.T) {
 						if cell == "west" {
 							c.inventory.Cells = c.inventory.Cells[:3]
 						}
-						c.refuse = func(cmd kv.Command) *kv.Result { // Every row is missing.
+						c.refuse = func(cmd kv.Command) *kv.Result { // Every row of the other cells is missing.
 							if slices.Contains(test.stopped, cell) {
 								return &kv.Result{Code: kv.NoLease}
 							}
-							return &kv.Result{Items: make([]kv.Item, len(cmd.Ops))}
+							items := make([]kv.Item, len(cmd.Ops))
+							items[0].Found = strings.HasPrefix(string(cmd.Ops[0].Key), "{venus/")
+							return &kv.Result{Items: items}
 						}
 					})
 				}

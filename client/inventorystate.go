@@ -54,10 +54,25 @@ func (inv *Inventory) begin(ctx context.Context, cell string) (*inventoryDriver,
 	s := state.(*inventoryState)
 	d.state = s
 	if cell != "" && !slices.Contains(s.described.Load().Cells, cell) {
-		return d, d.confirmLayout()
+		return d, d.confirmCell(cell)
 	}
 	s.refreshIfOlder(layoutLifetime)
 	return d, nil
+}
+
+// confirmCell returns nil once the layout has a cell, or is right not to. A node that is cut off serves for a while with an old map.
+func (d *inventoryDriver) confirmCell(cell string) error {
+	if err := d.confirmLayout(); err != nil {
+		return err
+	}
+	described := d.state.described.Load()
+	if len(described.Regions) == 0 || slices.Contains(described.Cells, cell) {
+		return nil
+	}
+	if err := d.state.protocol.CheckNoSuchCell(d, cell); err != nil {
+		return d.explain(err)
+	}
+	return nil
 }
 
 // refreshIfOlder asks for the layout in the background. If that fails, the cells that are known go on serving.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -334,6 +335,32 @@ func TestStoryARestoredCellClosesTheSpansThatLackNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStoryLaterDisksEraseNoWriteFromBeforeARestoreWasNoticed(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "shown-19", Symptom: `the later disks have erased a write`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+		idle, busy := l.createIdleTableIn(home, "idle", true), l.createIdleTableIn(home, "busy", true)
+		l.victim = home
+		l.wait(markTime)
+		goBack := home.prepareRestore()
+		l.mustRun(busy, "late", kv.Op{Kind: kv.Put})
+		l.wait(markTime)
+		goForward := home.prepareRestore()
+		l.directory.each((*machine).cutPower) // Only its marks could show the restore.
+		goBack()
+		if !l.answersWithin(10*time.Second, idle, kv.Op{Kind: kv.Put, Key: []byte(watchedOrder)}) {
+			return
+		}
+		l.mustRun(idle, "unnoticed", kv.Op{Kind: kv.Put})
+		l.wait(time.Second)
+		l.must(l.hasRow(idle, "unnoticed"), "the scene is not set")
+		goForward()
+		l.wait(10 * time.Second)
+		l.must(l.hasRow(idle, "unnoticed"), "the later disks have erased a write")
+	})
 }
 
 func TestStoryATrustClosesOnlyTheSpansThatLackWrites(t *testing.T) {

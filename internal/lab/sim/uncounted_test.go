@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/inventory"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/shardkeeper"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -165,5 +166,51 @@ func TestStoryANewCellSellsNothingUntilAnInterruptedRecountHasFinished(t *testin
 		hasShard := func(s fleet.PlacedShard) bool { return s.Cell == added.name }
 		sh.must(sh.until(time.Minute, func() bool { return slices.ContainsFunc(sh.chronicle.Map.Shards(), hasShard) }), "the new cell has no shard")
 		sh.mustSellNoMug()
+	})
+}
+
+func TestStoryItemsCloseOnceTheirOldStandbyShowsThatAnOperatorsWordWasFalse(t *testing.T) {
+	for name, restored := range map[string]bool{"the word was false": true, "it was true": false} {
+		t.Run(name, func(t *testing.T) {
+			tellOfShop(t, fleetOf(2), time.Hour, func(sh *shop) {
+				home, standby := sh.site(sh.spanOfMugs().Home.Cell), sh.site(sh.spanOfMugs().Standby.Cell)
+				sh.cell, sh.victim = standby, home
+				goBack := home.prepareRestore()
+				sh.wait(3 * time.Second)
+				sh.routes.cut(sh.routes.bothWays(home, sh.directory)) // No mark shows the grant.
+				sh.sell(shopStock, nil, false)
+				sh.routes.cut(sh.routes.bothWays(home, standby))
+				if restored {
+					goBack()
+				} else {
+					powerCycle(home)
+				}
+				sh.routes.heal()
+				sh.routes.cut(sh.routes.bothWays(home, standby))
+				sh.routes.cut(sh.routes.bothWays(sh.directory, standby))
+				sh.wait(5 * time.Second)
+				sh.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, NotRestored: true, OthersStopped: true})
+				sh.routes.heal()
+				sh.wait(40 * time.Second)
+				sh.must((sh.spanOfMugs().Uncounted != 0) == restored, "the span of mugs is %+v", sh.spanOfMugs())
+				panic(stopped{})
+			})
+		})
+	}
+}
+
+func TestStoryANewCellsShardReopensByItselfThoughItsHomeDiesAsItBegins(t *testing.T) {
+	tellOfShop(t, fleetOf(3), time.Hour, func(sh *shop) {
+		sh.setDurable(true)
+		before := len(sh.chronicle.Map.Shards())
+		added := sh.addCell()
+		sh.must(sh.until(fleetPatience, func() bool { return len(sh.chronicle.Map.Shards()) > before }), "the new cell has no shard")
+		shards := sh.chronicle.Map.Shards()
+		shard := shards[slices.IndexFunc(shards, func(s fleet.PlacedShard) bool { return s.Cell == added.name })]
+		home := sh.site(shard.Span.Home.Cell)
+		home.each((*machine).cutPower)
+		sh.failOverAtAnyLoss(home)
+		sh.await("the reopening", func() error { return sh.inv.CheckOpen(sh.driver(), shard.Shard) })
+		panic(stopped{})
 	})
 }

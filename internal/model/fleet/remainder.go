@@ -36,13 +36,20 @@ func (r RetiredCopy) Left() Remainder {
 func (s Span) FindsLossAfter(previous Span) bool {
 	return s.WentBackIn > previous.WentBackIn || s.Emptied > previous.Emptied || slices.ContainsFunc(s.RetiredCopies, func(r RetiredCopy) bool {
 		if r.Failover == 0 {
-			return false
+			return s.refutesAdoption(r, previous)
 		}
 		if known, found := find(previous.RetiredCopies, func(known RetiredCopy) bool { return known.Failover == r.Failover }); found {
 			return r.Left() == LeftGap && known.Left() != LeftGap
 		}
 		return r.Left() != LeftWhole
 	})
+}
+
+// refutesAdoption reports whether a standby that an adoption went without has only now been found to have more than its home.
+func (s Span) refutesAdoption(r RetiredCopy, previous Span) bool {
+	_, failedOver := s.FailoverSince(r)
+	wasUnchecked := func(known RetiredCopy) bool { return known.Copy == r.Copy && known.Unchecked != 0 }
+	return r.Ahead && r.Unchecked == 0 && r.Epoch < s.LossEpoch && !failedOver && slices.ContainsFunc(previous.RetiredCopies, wasUnchecked)
 }
 
 // CountsUnits reports whether shards rely on a span's writes to know which units are free. See Span.Uncounted.

@@ -53,6 +53,13 @@ func (m *Map) HasDroppedTableOf(storedTable string, storedKey []byte) bool {
 	return incarnation < record.Incarnation || record.Dropped && incarnation == record.Incarnation
 }
 
+// SharesKeysWithDropped reports whether a shared table stores its keys as a dropped one did. Only a name that was used again
+// before protocol 15 does.
+func (m *Map) SharesKeysWithDropped(name string) bool {
+	record := m.SharedRecord(name)
+	return !record.Dropped && record.Incarnation < record.Drops
+}
+
 // A client names a table only by the ID that its routes give for a copy. For a shared table that is an alias: a high bit, the
 // table's Number, and the low bits of the copy's ID. Those make the client forget its routes when a cell gets another copy.
 // The fleet's own copies have the high bit too, but clients never name those, and nodes never name aliases.

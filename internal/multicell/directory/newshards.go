@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/release"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -60,7 +62,55 @@ func (d *draft) newShardsAwait(c fleet.Cell) string {
 }
 
 func (d *draft) shardsMayBegin(c fleet.Cell) bool {
-	return d.newShardsAwait(c) == "" && d.unfinishedRecount() == ""
+	return d.newShardsAwait(c) == "" && d.unfinishedRecount() == "" && len(d.unpreparedShards(c)) == 0
+}
+
+// A preparation names the rows that a new shard has been given. A failover may drop them, and another setting outdates them.
+type preparation struct {
+	shard   string
+	loss    fleet.Epoch
+	setting uint64
+}
+
+func preparationOf(m *fleet.Map, s fleet.PlacedShard) preparation {
+	layout, _ := m.InventoryLayout(s.Inventory)
+	return preparation{s.Name(), s.Span.LossEpoch, layout.Generation}
+}
+
+// unpreparedShards returns those of a newcomer that have yet to get their first rows; see inventory.Layout.FirstWrite.
+func (d *draft) unpreparedShards(c fleet.Cell) []fleet.PlacedShard {
+	if d.Map.Protocol < release.Protocol15 || !d.knowsShardsUnused(c) {
+		return nil
+	}
+	return slices.DeleteFunc(d.newShards(c), func(s fleet.PlacedShard) bool { return d.prepared[preparationOf(d.Map, s)] })
+}
+
+// preparePatience is how long a new cell waits for a shard whose standby confirms nothing. A dead home is noticed sooner.
+const preparePatience = liveFor + 2*fleet.RenewEvery
+
+// keepPreparingShards gives each new shard its first rows.
+func (d *Directory) keepPreparingShards(t *actor.Task) {
+	for ; ; t.Sleep(planEvery) {
+		t.Until(actor.Forever, func() bool { return slices.ContainsFunc(d.Map().Cells, awaitsShards) })
+		var due []fleet.PlacedShard
+		present := d.draft(t)
+		for _, c := range present.Map.Cells {
+			if awaitsShards(c) && present.newShardsAwait(c) == "" {
+				due = append(due, present.unpreparedShards(c)...)
+			}
+		}
+		actor.Each(t, due, func(t *actor.Task, s fleet.PlacedShard) {
+			layout, _ := present.Map.InventoryLayout(s.Inventory)
+			for giveUp := t.Now() + preparePatience; t.Now() < giveUp; t.Sleep(askAgainAfter) {
+				span, _ := d.Map().SpanAt(s.Span.Table, s.Position())
+				cmd := layout.FirstWrite(s.Shard)
+				if cmd.Table = span.Home.Table; t.Exec(span.Home.Cell, cmd, actor.Timeout).Code.Outcome() == kv.Answered {
+					break
+				}
+			}
+			d.view.prepared[preparationOf(present.Map, s)], d.news = true, true
+		})
+	}
 }
 
 // awaitsShards reports whether a cell has been admitted, and its shards have yet to begin.

@@ -37,6 +37,7 @@ type view struct {
 	answered answeredShards
 
 	registered map[string]bool // The IDs of the cells that it has registered in the present era.
+	prepared   map[preparation]bool
 
 	logsWorked map[keyspace.TableID]time.Duration // When each keeper's log was new, or was last verified and had room.
 }
@@ -46,7 +47,7 @@ func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 		origin: origin, boot: boot, now: now, started: now, grown: now,
 		known: map[string]*fleet.Map{}, written: shardWrites{}, answered: answeredShards{}, logsWorked: map[keyspace.TableID]time.Duration{},
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
-		registered: map[string]bool{},
+		registered: map[string]bool{}, prepared: map[preparation]bool{},
 	}
 }
 

@@ -188,6 +188,10 @@ func (w *world) Exec(to string, cmd kv.Command, timeout time.Duration, done func
 	w.after(timeout, func() { answer(kv.Result{Code: kv.Interrupted}) })
 	w.after(hop, func() {
 		switch c := w.cell(to); {
+		case cmd.OfInventory:
+			if !c.down && !c.cutFromDirectory {
+				reply(kv.Result{})
+			}
 		case !cmd.IsInternal():
 			reply(w.rows.Exec(cmd, w.wall()))
 		case to == fleet.DirectoryCell && w.current != nil:

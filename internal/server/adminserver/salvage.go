@@ -55,6 +55,7 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 		return page, unreadable(err)
 	}
 	page.Writes, page.MaybeDeleted = describeDropped(found.Writes), describeDropped(found.MaybeDeleted)
+	page.Uncertain = page.Uncertain || mayBeOfDroppedTable(d.knownMap(), slices.Concat(found.Writes, found.MaybeDeleted))
 	for _, j := range found.Jobs {
 		page.Jobs = append(page.Jobs, adminapi.DroppedJob{
 			Name: j.Spec.Name, Outcome: adminapi.JobState(j.Outcome), Submitted: time.UnixMicro(int64(j.Submitted)).UTC(), Epoch: uint64(j.Epoch), Spec: j.Spec,
@@ -65,6 +66,13 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 		page.Next, err = json.Marshal(found.Next)
 	}
 	return page, err
+}
+
+func mayBeOfDroppedTable(m *fleet.Map, writes []fleet.DroppedWrite) bool {
+	return slices.ContainsFunc(writes, func(w fleet.DroppedWrite) bool {
+		name, _ := sharedtable.Unwrap(w.Table, w.Key)
+		return sharedtable.IsGroup(w.Table) && m.SharesKeysWithDropped(name)
+	})
 }
 
 func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedWrite) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -201,6 +202,20 @@ func TestASalvageIsSureOnlyIfTheNewHomeShowsThatItHasNotGoneBack(t *testing.T) {
 		page, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
 		if err != nil || len(page.Writes) != 1 || page.Uncertain == (home == "open") {
 			t.Errorf("beside a home that is %s, a list that may be uncertain is %+v, %v", home, page, err)
+		}
+	}
+}
+
+func TestASalvageDoubtsATableThatStoresItsKeysAsADroppedOneDid(t *testing.T) {
+	for record, doubted := range map[fleet.SharedTable]bool{
+		{Name: "tenant"}:                           false,
+		{Name: "tenant", Drops: 1}:                 true, // Its name was used again before protocol 15.
+		{Name: "tenant", Drops: 1, Incarnation: 1}: false,
+	} {
+		key := sharedtable.AppendKey(nil, sharedtable.StoredName(record.Name, record.Incarnation), []byte("order"))
+		m := &fleet.Map{SharedTables: []fleet.SharedTable{record}}
+		if got := mayBeOfDroppedTable(m, []fleet.DroppedWrite{{Table: sharedtable.GroupName(1), Key: key}}); got != doubted {
+			t.Errorf("for %+v, got %v", record, got)
 		}
 	}
 }
