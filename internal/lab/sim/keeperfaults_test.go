@@ -307,7 +307,8 @@ func TestStoryALagLimitStopsTheQuietRangesOfASpanToo(t *testing.T) {
 					sc.answerTo(early)
 					sc.wait(2 * time.Second)
 					answer := sc.answerTo(elsewhere())
-					sc.must(answer.Code == kv.Lagging, "beside a write that has waited too long, one was answered %v", answer.Code)
+					sc.must(answer.Code == kv.Lagging && strings.Contains(answer.Detail, "not known to be within"),
+						"beside a write that has waited too long, one was answered %v: %s", answer.Code, answer.Detail)
 					sc.routes.heal()
 					sc.expect("writes were taken again", func() bool { sc.wait(100 * ms); return sc.answerTo(elsewhere()).Code == kv.OK })
 				})

@@ -240,7 +240,7 @@ func (c call) readShard(shard Shard, guard kv.Op) (shardRows, error) {
 		err = readGate(1)
 	}
 	if err == nil && !bytes.Equal(gates[0].Items[1].Value, gates[1].Items[1].Value) {
-		err = errClosed(shard) // It has been closed and reopened meanwhile.
+		err = c.layout.errClosed(shard) // It has been closed and reopened meanwhile.
 	}
 	return s, err
 }

@@ -144,7 +144,7 @@ func (s Shopper) Cart(d Driver, id CartID) (Cart, error) {
 	case err != nil:
 		return Cart{}, err
 	case found.State == 0 && closed:
-		return Cart{}, errClosed(shard)
+		return Cart{}, c.layout.errClosed(shard)
 	case found.State == 0:
 		return Cart{}, errNoCart(id)
 	}

@@ -96,10 +96,14 @@ func isTransient(err error) bool {
 	return ok && e.transient
 }
 
-// errClosed advises nothing, because only the shard's keeper knows whether it will open in a moment.
-func errClosed(shard Shard) error {
+// errClosed leaves the verdict to status, because only the shard's keeper knows it. A durable shard usually opens in a moment.
+func (l Layout) errClosed(shard Shard) error {
+	next := "says what it waits for"
+	if !l.Durable {
+		next += fmt.Sprintf(", and whether to open it with `cellstone inventory reopen NAME %s --accept-loss`", shard.Cell)
+	}
 	return failf(ShardClosed, "shard %v has yet to reopen after a failover; try again, or use another cell for new carts; "+
-		"if it stays closed, `cellstone status` says what it waits for", shard)
+		"if it stays closed, `cellstone status` %s", shard, next)
 }
 
 func errNoCart(id CartID) error { return failf(CartNotFound, "there is no cart %v", id) }

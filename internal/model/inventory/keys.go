@@ -162,7 +162,7 @@ func (s Shard) whileOpen(ops ...kv.Op) []kv.Op {
 func (c call) execInShard(shard Shard, cmd kv.Command) (kv.Result, error) {
 	result, err := c.exec(Carts, cmd)
 	if result.Code == kv.ConditionFailed && result.FailedOp == 0 {
-		err = errClosed(shard)
+		err = c.layout.errClosed(shard)
 		if len(result.Items) > 0 && isRepairMark(result.Items[0]) {
 			err = errInRepair(shard)
 		}

@@ -101,7 +101,7 @@ func (r reopening) attempt() error {
 	case result.FailedOp == len(opening):
 		return errInRepair(r.shard)
 	}
-	return errClosed(r.shard)
+	return r.layout.errClosed(r.shard)
 }
 
 // setToLossEpoch fails if there has been another failover since the reopening began.
@@ -120,5 +120,5 @@ func (r reopening) settle(stillSettled kv.Op, replaying kv.Item) error {
 	case result.FailedOp <= replayingOp:
 		return errChanged
 	}
-	return errClosed(r.shard)
+	return r.layout.errClosed(r.shard)
 }

@@ -33,6 +33,9 @@ func (s *keptShard) keepOpen(t *actor.Task) {
 		t.Until(actor.Forever, func() bool { return !s.knownOpen() })
 		tried := s.Span.Revision
 		if s.holdsUp = s.reopen(s.driver(t, replayTimeout), s.PlacedShard); s.holdsUp != nil {
+			if confirmed, standbys := s.AsConfirmed(s.openIn); len(standbys) > 0 {
+				s.logs.compare(t, confirmed, s.openIn) // Or status would blame a keeper that is up, until the standby is back.
+			}
 			pause := passEvery
 			if errors.Is(s.holdsUp, errSalvageNotReady) {
 				pause /= 5
