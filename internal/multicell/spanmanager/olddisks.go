@@ -119,5 +119,5 @@ func (e *Manager) hold(t *actor.Task, s fleet.Span) *bool {
 
 // awaitsSurvey reports whether a cold home should not open yet. With no standby, nothing else would keep what it took.
 func (e *Manager) awaitsSurvey(t *actor.Task, s fleet.Span) bool {
-	return s.Standby == nil && !s.System() && !e.disks.areOld() && e.disks.isUnderWay(t, openingPatience)
+	return s.Standby == nil && !s.System() && !e.disks.areOld() && (!e.marks.fetched || e.disks.isUnderWay(t, openingPatience))
 }
