@@ -42,8 +42,16 @@ func (q *Queue[T]) limits() (batch, undecided Cost) {
 		return probeBatch, usualDepth * probeBatch
 	case q.isBystander():
 		return max(w.batch(), bystanderBatch), max(w.size(), usualDepth*bystanderBatch)
+	case q.isSurging():
+		return min(w.batch(), max(w.surgeSize()/usualDepth, minBatch)), w.surgeSize()
 	}
 	return w.batch(), w.size()
+}
+
+// isSurging reports whether the range asks for more than it used to, of a machine that has no more to give.
+func (q *Queue[T]) isSurging() bool {
+	w := &q.gate.window
+	return q.Class == Own && w.saturated() && !w.full && !q.habit.isKept()
 }
 
 // HasRoom reports whether the range may begin a batch, while so many of its batches wait for a majority.
@@ -120,19 +128,22 @@ func (p *pace) note(work Cost, took time.Duration) Cost {
 }
 
 // Finished says how one of the range's batches fared.
-func (q *Queue[T]) Finished(b Batch) { q.gate.finished(q.Class, b, q.rateOf(b)) }
+func (q *Queue[T]) Finished(b Batch) {
+	rate, mean := q.rateOf(b)
+	q.gate.finished(q.Class, b, rate, mean)
+}
 
 // rateOf returns the rate that a batch's round shows, or zero if it shows none. While the node has room, that errs high,
 // so that the window opens within a round. A full node goes by the mean, because one lucky round would let in too much.
-func (q *Queue[T]) rateOf(b Batch) Cost {
+func (q *Queue[T]) rateOf(b Batch) (rate, mean Cost) {
 	i := slices.IndexFunc(q.flights, func(f flight) bool { return f.began == q.gate.now-b.Took })
 	if i < 0 || q.flights[i].probing {
-		return 0
+		return 0, 0
 	}
 	work, took := q.flights[i].ahead+q.flights[i].cost, max(b.Took, time.Millisecond)
-	mean := q.pace.note(work, took)
+	mean = q.pace.note(work, took)
 	if w := &q.gate.window; w.full || w.loopFull {
-		return mean
+		return mean, mean
 	}
-	return max(mean, work/Cost(took.Seconds()))
+	return max(mean, work/Cost(took.Seconds())), mean
 }

@@ -13,7 +13,7 @@ func TestTheUsualRoundFollowsMostWritesAndIgnoresStalls(t *testing.T) {
 			if i%5 == 0 {
 				took = time.Second
 			}
-			g.finished(Own, Batch{Requests: 1, Wrote: true, Took: took}, 0)
+			g.finished(Own, Batch{Requests: 1, Wrote: true, Took: took}, 0, 0)
 		}
 		if got := g.UsualRound(); got != usual {
 			t.Errorf("the usual round is %v, and not %v", got, usual)
