@@ -35,6 +35,7 @@ type leaderState struct {
 	readNumber  uint64
 	sweep       bool
 	fetching    bool        // The sweep waits for some rows.
+	hasFetched  bool        // Its last page asked for some.
 	thrift      eval.Thrift // As of the latest batch.
 	rationSpent int
 	load        load

@@ -78,14 +78,14 @@ func (t *leaderState) sweepOnce() {
 		r.logger.Error(StaleExpiryIndex, "entries", stale)
 	}
 	took, least := r.env.Host.Stopwatch()-began, leastSweepGap
-	if rows := t.eval.TakeColdRows(); len(rows) > 0 {
-		t.fetching, least = true, 0
-		r.env.Host.FetchRows(r, rows, func() {
-			if t.fetching = false; r.leaderState == t {
-				t.sweep = !hurried && !r.lacksMappedGeneration() // This tick's page has yet to be swept.
-				t.stir()
-			}
-		})
+	rows := t.eval.TakeColdRows()
+	// A page that had no rows at hand goes on once they have come. If every page did, the sweep would keep to no pace.
+	goesOn := len(rows) > 0 && !t.hasFetched
+	if t.hasFetched = len(rows) > 0; goesOn {
+		least = 0
+	}
+	if t.hasFetched {
+		t.fetch(rows, goesOn && !hurried)
 	}
 	if wait, ok := t.eval.UntilHurriedSweep(); hurried || ok && wait == 0 {
 		r.env.nextHurriedSweep = max(r.env.nextHurriedSweep, r.now()+max(least, sweepSlowdown*took))
@@ -93,4 +93,16 @@ func (t *leaderState) sweepOnce() {
 	if took > slowSweep { // By chance, or the range whose tick comes first would have every turn.
 		r.env.nextSweep = r.now() + sweepSlowdown*took + time.Duration(r.env.Host.Random()%uint64(r.tickEvery()))
 	}
+}
+
+// fetch has the sweep wait for some rows. With sweepAfter, the next page does not wait for a tick.
+func (t *leaderState) fetch(rows []eval.Keyed, sweepAfter bool) {
+	r := t.replica
+	t.fetching = true
+	r.env.Host.FetchRows(r, rows, func() {
+		if t.fetching = false; r.leaderState == t {
+			t.sweep = sweepAfter && !r.lacksMappedGeneration()
+			t.stir()
+		}
+	})
 }
