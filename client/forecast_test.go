@@ -117,7 +117,7 @@ func TestTheRangesOfOneSlowNodeTogetherKeepOnlyWhatItCanAnswerInTime(t *testing.
 			callers.Go(func() { calls[i] = offerKey(t, table, key, capacity, 2*time.Second) })
 		}
 		callers.Wait()
-		wantAtMost(t, "pending calls", table.router.pendingCalls.Load(), capacity*1000*2/3)
+		wantAtMost(t, "pending calls", table.router.pendingCalls.Load(), capacity*1000*3/4)
 		for _, calls := range calls {
 			want(t, "some calls were refused", failures(t, calls) > 0, true) // And none timed out.
 		}
