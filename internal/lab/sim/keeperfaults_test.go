@@ -361,6 +361,7 @@ func TestStoryAHastyWriteHasNoPatientOneRefusedForALagLimit(t *testing.T) {
 		sc.insist(directory.MethodAlterTable, adminapi.TableChange{Name: plainTable.Name, LagLimit: new(adminapi.Millis(100))})
 		sc.settle()
 		for range 5 {
+			sc.wait(10 * time.Second) // Earlier writes' keys expire. Such a sweep can rightly put the range beyond its limit.
 			sc.wait(sc.around(2*time.Second, 4*time.Second))
 			var answers []kv.Code
 			hasty, patient := sc.write(), sc.write()
